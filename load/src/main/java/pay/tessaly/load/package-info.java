@@ -1,0 +1,5 @@
+/** The load generator and the audit. */
+@NullMarked
+package pay.tessaly.load;
+
+import org.jspecify.annotations.NullMarked;

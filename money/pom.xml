@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>pay.tessaly</groupId>
+    <artifactId>tessaly-pay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>tessaly-money</artifactId>
+  <description>The money rules: sagas, ledger and outbox. No I/O, clock, threads or randomness.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-base</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>
