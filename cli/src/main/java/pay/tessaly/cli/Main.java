@@ -1,5 +1,8 @@
 package pay.tessaly.cli;
 
+import java.io.IOException;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.CpuSet;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -12,12 +15,24 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         versionProvider = Main.Version.class,
-        subcommands = {})
+        subcommands = {UpCommand.class, InitCommand.class})
 public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main()).execute(arguments));
+        System.exit(new CommandLine(new Main())
+                .registerConverter(CpuSet.class, CpuSet::parse)
+                .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
+                .execute(arguments));
+    }
+
+    private static int explain(Exception failure, CommandLine command) throws Exception {
+        if (!(failure instanceof CommandFailure || failure instanceof IOException)) {
+            throw failure;
+        }
+        String cause = failure instanceof CommandFailure ? failure.getMessage() : failure.toString();
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
+        return 1;
     }
 
     static final class Version implements IVersionProvider {

@@ -1,0 +1,87 @@
+package pay.tessaly.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Run the simulated gateway and three nodes on this machine until Ctrl-C.")
+final class UpCommand implements Callable<Integer> {
+    private static final Duration CRASH_POLL = Duration.ofMillis(500);
+
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Where data, logs and keys are kept. Default: ${DEFAULT-VALUE}.")
+    private Path folder = Path.of("tpay-data");
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        UpState state = UpState.loadOrCreate(folder);
+        if (!state.ports().areFree()) {
+            throw new CommandFailure("the ports of the cluster in %s (from %d) are in use. Is it running already?"
+                    .formatted(folder, state.ports().first()));
+        }
+        try (LocalCluster cluster = new LocalCluster(LocalCluster.Spec.plain(folder, state.ports(), state.secrets()))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster)));
+            System.out.println("Starting the simulated gateway and three nodes...");
+            cluster.start();
+            printWelcome(cluster, state.secrets().adminKey());
+            reportCrashes(cluster);
+            throw new CommandFailure("every node has exited");
+        }
+    }
+
+    private void printWelcome(LocalCluster cluster, String key) {
+        System.out.printf(
+                """
+
+                Tessaly Pay is serving.
+                  Nodes:    %s
+                  Key:      %s
+                  Gateway:  %s (simulated; it forgets its operations when stopped)
+                  Data:     %s
+
+                Try a checkout:
+                  curl -X PUT '%s/v1/checkouts/order-1?wait=10' \\
+                    -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\
+                    -d '{"shopper":"u-1","currency":"USD","payment_method":"tok_visa",
+                         "legs":[{"seller":"s-17","amount":2599,"fee":260,"tax":193}]}'
+
+                Ctrl-C stops everything and keeps the data.
+                """,
+                cluster.nodeUrls().stream().map(URI::toString).collect(joining("  ")),
+                key,
+                cluster.gatewayUrl(),
+                folder.toAbsolutePath(),
+                cluster.nodeUrls().getFirst(),
+                key);
+    }
+
+    /** The rest keep running when one process dies, so that people can try killing a node. */
+    private static void reportCrashes(LocalCluster cluster) throws InterruptedException {
+        Set<String> reported = new HashSet<>();
+        while (cluster.nodes().stream().anyMatch(node -> node.process().crash().isEmpty())) {
+            Thread.sleep(CRASH_POLL);
+            cluster.crashes().stream().filter(reported::add).forEach(System.err::println);
+        }
+    }
+
+    private static void stop(LocalCluster cluster) {
+        try {
+            cluster.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package pay.tessaly.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What {@code up} keeps beside the nodes' data, so that it comes back with the same addresses and keys. */
+record UpState(int version, Ports ports, Secrets secrets) {
+    static final String FILE_NAME = "up.json";
+    private static final int VERSION = 1;
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    static UpState loadOrCreate(Path folder) throws IOException {
+        Path file = folder.resolve(FILE_NAME);
+        if (Files.exists(file)) {
+            return load(file);
+        }
+        UpState state = new UpState(VERSION, Ports.usual(Shape.SMALLEST.nodes()), Secrets.fresh());
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path draft = Files.createTempFile(
+                folder,
+                FILE_NAME,
+                null,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(
+                draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(state), StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        return state;
+    }
+
+    private static UpState load(Path file) {
+        try {
+            JsonNode tree = JSON.readTree(file);
+            if (tree.path("version").asInt(0) != VERSION) {
+                throw new CommandFailure("%s has format version '%s', but this build reads version %d"
+                        .formatted(file, tree.path("version"), VERSION));
+            }
+            return JSON.treeToValue(tree, UpState.class);
+        } catch (JacksonException e) {
+            throw new CommandFailure("can't read " + file + ": " + e.getOriginalMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package pay.tessaly.cli.local;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/** Blocking calls to one node, for commands that operate a cluster. */
+public final class AdminClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .build();
+
+    private final URI url;
+    private final String key;
+
+    /** A status of 0 means that no answer came. */
+    public record Answer(int status, String text) {
+        public boolean isOk() {
+            return status == 200;
+        }
+
+        public boolean isRetriable() {
+            return status == 0 || status == 429 || status >= 500;
+        }
+
+        public JsonNode json() {
+            try {
+                return JsonMapper.shared().readTree(text);
+            } catch (JacksonException notJson) {
+                return MissingNode.getInstance();
+            }
+        }
+
+        public String detail() {
+            return json().path("detail").asString(status == 0 ? text : "status " + status);
+        }
+    }
+
+    public AdminClient(URI url, String key) {
+        if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+            throw new CommandFailure("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
+        }
+        this.url = url;
+        this.key = key;
+    }
+
+    public Answer get(String path) throws InterruptedException {
+        return send("GET", path, "");
+    }
+
+    public Answer send(String method, String path, String json) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
+                .timeout(TIMEOUT)
+                .header("Authorization", "Bearer " + key)
+                .header("Content-Type", "application/json")
+                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
+                .build();
+        try {
+            HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
+            return new Answer(response.statusCode(), response.body());
+        } catch (IOException e) {
+            return new Answer(0, "no answer from " + url + " (" + e + ")");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package pay.tessaly.cli.local;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.AdminClient.Answer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Founds a cluster and waits until it serves. All of its waits share one deadline. */
+public final class Founding {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+
+    private final Duration timeout;
+    private final Runnable checkStillPossible;
+    private final Consumer<String> progress;
+    private final long startNanos = System.nanoTime();
+    private long lastProgressNanos = startNanos;
+
+    /** Shard counts that are left out are chosen by the cluster. */
+    public record Shape(
+            int nodes,
+            @Nullable Integer checkoutShards,
+            @Nullable Integer ledgerShards) {
+        public static final int REPLICAS = 3;
+        public static final Shape SMALLEST = new Shape(REPLICAS, null, null);
+
+        public Shape {
+            if (nodes < REPLICAS) {
+                throw new CommandFailure("--nodes must be at least 3, since each shard has three replicas");
+            }
+        }
+
+        String json() {
+            ObjectNode body = JsonMapper.shared().createObjectNode().put("nodes", nodes);
+            if (checkoutShards != null) {
+                body.put("checkout_shards", checkoutShards);
+            }
+            if (ledgerShards != null) {
+                body.put("ledger_shards", ledgerShards);
+            }
+            return body.toString();
+        }
+    }
+
+    public record Outcome(boolean created, String cluster) {}
+
+    private interface Call {
+        Answer send() throws InterruptedException;
+    }
+
+    /** {@code checkStillPossible} runs between attempts, and throws to give up early. */
+    public Founding(Duration timeout, Runnable checkStillPossible, Consumer<String> progress) {
+        this.timeout = timeout;
+        this.checkStillPossible = checkStillPossible;
+        this.progress = progress;
+    }
+
+    public Outcome init(AdminClient node, Shape shape) throws InterruptedException {
+        JsonNode answer =
+                retry(() -> node.send("POST", "/v1/cluster/init", shape.json())).json();
+        if (!answer.path("created").isBoolean()) {
+            throw new CommandFailure("the answer to init didn't come from a Tessaly Pay node");
+        }
+        return new Outcome(
+                answer.path("created").asBoolean(), answer.path("cluster").asString());
+    }
+
+    public void awaitReady(AdminClient node) throws InterruptedException {
+        retry(() -> node.get("/readyz"));
+    }
+
+    void awaitListening(AdminClient server) throws InterruptedException {
+        retry(() -> server.get("/healthz"));
+    }
+
+    private Answer retry(Call call) throws InterruptedException {
+        while (true) {
+            Answer answer = call.send();
+            if (answer.isOk()) {
+                return answer;
+            }
+            if (!answer.isRetriable()) {
+                throw new CommandFailure("refused with status " + answer.status() + ": " + answer.detail());
+            }
+            checkStillPossible.run();
+            long nowNanos = System.nanoTime();
+            if (nowNanos - startNanos > timeout.toNanos()) {
+                throw new CommandFailure("gave up after " + timeout.toSeconds() + " s: " + answer.detail());
+            }
+            if (nowNanos - lastProgressNanos > PROGRESS_EVERY.toNanos()) {
+                lastProgressNanos = nowNanos;
+                progress.accept("Waiting: " + answer.detail());
+            }
+            Thread.sleep(POLL);
+        }
+    }
+}

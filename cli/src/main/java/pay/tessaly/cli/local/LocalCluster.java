@@ -1,0 +1,179 @@
+package pay.tessaly.cli.local;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.Founding.Shape;
+
+/** A simulated gateway and some nodes, each a process of its own that dies with this one. */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_GRACE = Duration.ofSeconds(10);
+    private static final int SEED_NODES = 3;
+
+    private final Spec spec;
+    private final Child gateway;
+    private final List<LocalNode> nodes;
+    private final @Nullable Relays relays;
+
+    /**
+     * What to start. {@code folder} gets a data folder for each node and a log for each process. {@code relayed} sends
+     * the traffic between nodes through {@link Relays}.
+     */
+    public record Spec(
+            Path folder,
+            Shape shape,
+            Ports ports,
+            Secrets secrets,
+            @Nullable CpuSet nodeCpus,
+            Duration gatewayKeyTtl,
+            boolean relayed) {
+        public static Spec plain(Path folder, Ports ports, Secrets secrets) {
+            return new Spec(folder, Shape.SMALLEST, ports, secrets, null, Duration.ofHours(24), false);
+        }
+    }
+
+    /** Starts no process yet. */
+    public LocalCluster(Spec spec) throws IOException {
+        this.spec = spec;
+        Files.createDirectories(spec.folder());
+        nodes = IntStream.range(0, spec.shape().nodes()).mapToObj(this::node).toList();
+        gateway = new Child("gateway", gatewayArguments(), spec.secrets().environment(), null, log("gateway"));
+        relays = spec.relayed()
+                ? new Relays(
+                        spec.ports(),
+                        nodes.stream()
+                                .<Supplier<Optional<Long>>>map(node -> node.process()::pid)
+                                .toList())
+                : null;
+    }
+
+    /** Starts every process, founds the cluster unless its data exists, and returns once every node is ready. */
+    public void start() throws InterruptedException {
+        processes().forEach(Child::start);
+        Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
+        founding.init(admin(nodes.getFirst()), spec.shape());
+        for (LocalNode node : nodes) {
+            founding.awaitReady(admin(node));
+        }
+        founding.awaitListening(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
+    }
+
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public List<URI> nodeUrls() {
+        return nodes.stream().map(LocalNode::url).toList();
+    }
+
+    public Child gateway() {
+        return gateway;
+    }
+
+    public URI gatewayUrl() {
+        return url(spec.ports().gateway());
+    }
+
+    public AdminClient admin(LocalNode node) {
+        return new AdminClient(node.url(), spec.secrets().adminKey());
+    }
+
+    public Relays relays() {
+        if (relays == null) {
+            throw new IllegalStateException("this cluster was started without relays");
+        }
+        return relays;
+    }
+
+    /** Describes each process that ended without being told to. */
+    public List<String> crashes() {
+        return processes().flatMap(process -> process.crash().stream()).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        processes().map(process -> process.stop(STOP_GRACE)).toList().forEach(CompletableFuture::join);
+        if (relays != null) {
+            relays.close();
+        }
+    }
+
+    private void requireNoCrash() {
+        List<String> crashes = crashes();
+        if (!crashes.isEmpty()) {
+            throw new CommandFailure(crashes.getFirst());
+        }
+    }
+
+    private Stream<Child> processes() {
+        return Stream.concat(Stream.of(gateway), nodes.stream().map(LocalNode::process));
+    }
+
+    private List<String> gatewayArguments() {
+        return List.of(
+                "gateway",
+                "--listen=" + Ports.address(spec.ports().gateway()),
+                "--key-ttl=" + keyTtl(),
+                "--callback=" + commaList(nodes.size(), node -> url(spec.ports().http(node))));
+    }
+
+    private LocalNode node(int index) {
+        String name = "n" + (index + 1);
+        Path data = spec.folder().resolve(name);
+        Ports ports = spec.ports();
+        List<String> arguments = List.of(
+                "node",
+                "--name=" + name,
+                "--data=" + data,
+                "--http=" + Ports.address(ports.http(index)),
+                "--listen=" + Ports.address(ports.listen(index)),
+                "--advertise=" + advertised(index),
+                "--join=" + commaList(SEED_NODES, this::advertised),
+                "--gateway=" + gatewayUrl(),
+                "--gateway-key-ttl=" + keyTtl());
+        Map<String, String> environment = new HashMap<>(spec.secrets().environment());
+        String javaOptions = System.getenv("TPAY_NODE_JAVA_OPTS");
+        if (javaOptions != null) {
+            environment.put("TPAY_JAVA_OPTS", javaOptions.replace("{name}", name));
+        }
+        CpuSet allCpus = spec.nodeCpus();
+        CpuSet cpus = allCpus == null ? null : allCpus.share(index, spec.shape().nodes());
+        return new LocalNode(new Child(name, arguments, environment, cpus, log(name)), url(ports.http(index)), data);
+    }
+
+    private String advertised(int node) {
+        return Ports.address(
+                spec.relayed() ? spec.ports().relay(node) : spec.ports().listen(node));
+    }
+
+    private String keyTtl() {
+        return spec.gatewayKeyTtl().toSeconds() + "s";
+    }
+
+    private Path log(String name) {
+        return spec.folder().resolve(name + ".log");
+    }
+
+    private static String commaList(int count, IntFunction<Object> item) {
+        return IntStream.range(0, count).mapToObj(item).map(Object::toString).collect(joining(","));
+    }
+
+    private static URI url(int port) {
+        return URI.create("http://" + Ports.address(port));
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.cli.local;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** A cluster's block of loopback ports. From 7000: the gateway on 7000, clients on 7101..., peers on 7201... */
+public record Ports(int first, int nodes) {
+    static final String HOST = "127.0.0.1";
+    private static final int MAX_ATTEMPTS = 200;
+    private static final int USUAL_FIRST = 7000;
+    // Below the kernel's range for outgoing connections, which could take a killed node's port before it restarts.
+    private static final int RANDOM_FROM = 10_000;
+    private static final int RANDOM_TO = 28_000;
+
+    /** The block from 7000, or the nearest free one after it. */
+    public static Ports usual(int nodes) {
+        return firstFree(IntStream.iterate(USUAL_FIRST, first -> first + 10), nodes);
+    }
+
+    public static Ports random(int nodes) {
+        return firstFree(ThreadLocalRandom.current().ints(RANDOM_FROM, RANDOM_TO), nodes);
+    }
+
+    public boolean areFree() {
+        return isFree(gateway())
+                && IntStream.range(0, nodes).allMatch(i -> isFree(http(i)) && isFree(listen(i)) && isFree(relay(i)));
+    }
+
+    int gateway() {
+        return first;
+    }
+
+    int http(int node) {
+        return port(1, node);
+    }
+
+    int listen(int node) {
+        return port(2, node);
+    }
+
+    int relay(int node) {
+        return port(3, node);
+    }
+
+    static String address(int port) {
+        return HOST + ":" + port;
+    }
+
+    private int port(int row, int node) {
+        return first + row * Math.max(100, nodes) + node + 1;
+    }
+
+    private static Ports firstFree(IntStream candidates, int nodes) {
+        return candidates
+                .limit(MAX_ATTEMPTS)
+                .mapToObj(first -> new Ports(first, nodes))
+                .filter(Ports::areFree)
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("found no free block of ports for " + nodes + " nodes"));
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(HOST, port));
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+}
