@@ -1,0 +1,33 @@
+package pay.tessaly.http;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** Collects a body. One that arrives in a single piece is copied once. */
+final class BodyBuffer {
+    static final byte[] EMPTY = new byte[0];
+
+    private byte[] bytes = EMPTY;
+    private int length;
+
+    void append(ByteBuf piece) {
+        int added = piece.readableBytes();
+        if (length + added > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(length + added, length + length / 2));
+        }
+        piece.readBytes(bytes, length, added);
+        length += added;
+    }
+
+    int length() {
+        return length;
+    }
+
+    /** Returns the body and empties the buffer. */
+    byte[] take() {
+        byte[] body = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+        bytes = EMPTY;
+        length = 0;
+        return body;
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to one server: name look-up, TCP, then TLS. */
+record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
+    private static final int TIMEOUT_MS = 3000;
+
+    /** Calls one of the two back later, on the loop. */
+    void dial(Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
+        Promise<InetAddress> address = loop.newPromise();
+        address.addListener(_ -> {
+            if (address.isSuccess()) {
+                connect(new InetSocketAddress(address.getNow(), origin.port()), onOpen, onFailure);
+            } else {
+                onFailure.accept(address.cause());
+            }
+        });
+        // The JDK's look-up blocks, so it stays off the loop.
+        Thread.startVirtualThread(() -> {
+            try {
+                address.setSuccess(InetAddress.getByName(origin.host()));
+            } catch (UnknownHostException e) {
+                address.setFailure(e);
+            }
+        });
+    }
+
+    private void connect(InetSocketAddress address, Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MS)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
+                // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
+                .option(ChannelOption.SO_LINGER, 0)
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(address);
+        Channel channel = connecting.channel();
+        connecting.addListener(_ -> {
+            if (!connecting.isSuccess()) {
+                onFailure.accept(connecting.cause());
+            } else if (tls == null) {
+                onOpen.accept(channel);
+            } else {
+                SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
+                handler.setHandshakeTimeoutMillis(TIMEOUT_MS);
+                handler.handshakeFuture().addListener(handshake -> {
+                    if (handshake.isSuccess()) {
+                        onOpen.accept(channel);
+                    } else {
+                        onFailure.accept(handshake.cause());
+                    }
+                });
+                channel.pipeline().addLast(handler);
+            }
+        });
+    }
+}

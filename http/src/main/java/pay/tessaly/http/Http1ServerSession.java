@@ -1,0 +1,220 @@
+package pay.tessaly.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP/1.1. Pipelined requests are handled one at a time, so each sees the effects of those before it. */
+final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> implements ServerConnection.Session {
+    /** Reading stops here; requests already read from the socket still join the queue. */
+    private static final int PIPELINED_MAX = 16;
+
+    private final ServerConnection connection;
+    private final Channel channel;
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private @Nullable Exchange reading;
+    private boolean advancing;
+    private boolean lastAnswerSent;
+
+    private final class Exchange implements Consumer<Response> {
+        final HttpRequest head;
+        final long begunAtMs = connection.markActive();
+        final BodyBuffer body = new BodyBuffer();
+        long bufferedBytes;
+        boolean awaitsContinue;
+        boolean keepAlive;
+        boolean whole;
+        boolean dispatched;
+
+        @Nullable
+        Response answer;
+
+        Exchange(HttpRequest head) {
+            this.head = head;
+            this.keepAlive = HttpUtil.isKeepAlive(head);
+            this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        }
+
+        void hold(long bytes) {
+            bufferedBytes += bytes;
+            connection.addBuffered(bytes);
+        }
+
+        @Override
+        public void accept(Response response) {
+            if (answer != null) {
+                return;
+            }
+            answer = response;
+            if (exchanges.size() > 1) {
+                // The handler must not be given the next request from inside its own call to respond.
+                channel.eventLoop().execute(Http1ServerSession.this::advance);
+            } else {
+                advance();
+            }
+        }
+    }
+
+    Http1ServerSession(ServerConnection connection, Channel channel) {
+        this.connection = connection;
+        this.channel = channel;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (lastAnswerSent) {
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            reading = begin(head);
+        }
+        Exchange exchange = reading;
+        if (exchange == null) {
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            boolean tooLong = message.decoderResult().cause() instanceof TooLongFrameException;
+            exchange.keepAlive = false;
+            exchange.answer = tooLong ? Refusals.HEADERS_TOO_LARGE : Refusals.MALFORMED;
+        } else if (message instanceof HttpContent content) {
+            append(exchange, content);
+        }
+        advance();
+    }
+
+    private Exchange begin(HttpRequest head) {
+        var exchange = new Exchange(head);
+        exchanges.add(exchange);
+        if (head.decoderResult().isSuccess()) {
+            exchange.hold(head.uri().length() + HeaderSize.of(head.headers()::iteratorCharSequence));
+            int limit = connection.bodyLimit(head.uri());
+            if (HttpUtil.getContentLength(head, 0L) > limit) {
+                exchange.answer = Refusals.bodyTooLarge(limit);
+                // A client that waits for 100 may or may not send the body now, so the next request can't be found.
+                exchange.keepAlive &= !exchange.awaitsContinue;
+            }
+        }
+        return exchange;
+    }
+
+    /** A refused body is read and dropped: closing with unread input would reset the connection and lose the answer. */
+    private void append(Exchange exchange, HttpContent content) {
+        int added = content.content().readableBytes();
+        exchange.awaitsContinue = false;
+        if (exchange.answer == null && added > 0) {
+            int limit = connection.bodyLimit(exchange.head.uri());
+            if (exchange.body.length() + added > limit) {
+                exchange.answer = Refusals.bodyTooLarge(limit);
+            } else {
+                exchange.body.append(content.content());
+                exchange.hold(added);
+            }
+        }
+        if (content instanceof LastHttpContent) {
+            exchange.whole = true;
+            reading = null;
+        }
+    }
+
+    private void advance() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        try {
+            boolean progressed = true;
+            while (progressed && channel.isWritable() && !exchanges.isEmpty()) {
+                progressed = step(exchanges.getFirst());
+            }
+        } catch (RuntimeException e) {
+            connection.close();
+            throw e;
+        } finally {
+            advancing = false;
+        }
+        channel.config().setAutoRead(exchanges.size() < PIPELINED_MAX);
+    }
+
+    private boolean step(Exchange first) {
+        if (first.answer != null) {
+            exchanges.removeFirst();
+            first.hold(-first.bufferedBytes);
+            write(first, first.answer);
+        } else if (first.whole && !first.dispatched) {
+            first.dispatched = true;
+            HttpRequest head = first.head;
+            var headers = new Http1HeadersView(head.headers());
+            connection.dispatch(new Request(head.method().name(), head.uri(), headers, first.body.take()), first);
+        } else if (first.awaitsContinue) {
+            first.awaitsContinue = false;
+            var proceed = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+            channel.writeAndFlush(proceed, channel.voidPromise());
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void write(Exchange exchange, Response answer) {
+        byte[] body = exchange.head.method().equals(HttpMethod.HEAD) ? BodyBuffer.EMPTY : answer.body();
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
+        answer.headers().forEach(message.headers()::add);
+        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
+        HttpUtil.setKeepAlive(message.headers(), HttpVersion.HTTP_1_1, exchange.keepAlive);
+        if (exchange.keepAlive && exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            HttpUtil.setKeepAlive(message.headers(), HttpVersion.HTTP_1_0, true);
+        }
+        if (!exchange.keepAlive) {
+            lastAnswerSent = true;
+            exchanges.clear();
+        }
+        connection.markActive();
+        connection.addBuffered(body.length);
+        channel.writeAndFlush(message).addListener(_ -> {
+            connection.addBuffered(-body.length);
+            if (!exchange.keepAlive) {
+                ((DuplexChannel) channel).shutdownOutput();
+            }
+        });
+    }
+
+    @Override
+    public boolean owesAnswer() {
+        return !exchanges.isEmpty() && exchanges.getFirst().dispatched;
+    }
+
+    @Override
+    public void expireRequests(long begunBeforeMs) {
+        if (reading != null && reading.begunAtMs < begunBeforeMs && !owesAnswer()) {
+            connection.close();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        ConnectionErrors.log(channel, cause);
+        connection.close();
+    }
+}

@@ -1,0 +1,202 @@
+package pay.tessaly.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP/2. */
+final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange> implements ServerConnection.Session {
+    private final ServerConnection connection;
+    private int unfinishedRequests;
+
+    final class Exchange extends Http2Stream implements Consumer<Response> {
+        final long begunAtMs = connection.markActive();
+        final String method;
+        final String target;
+        /** Dropped once the request is whole or refused, since its answer may be held for long. */
+        @Nullable
+        Http2Headers headers;
+
+        long bufferedBytes;
+        boolean whole;
+        boolean answered;
+
+        Exchange(int id, Http2Headers headers) {
+            super(id);
+            this.method = Objects.toString(headers.method(), "");
+            this.target = Objects.toString(headers.path(), "");
+            this.headers = headers;
+        }
+
+        void hold(long bytes) {
+            bufferedBytes += bytes;
+            connection.addBuffered(bytes);
+        }
+
+        @Override
+        public void accept(Response response) {
+            if (answered || !channel.isOpen()) {
+                return;
+            }
+            answered = true;
+            headers = null;
+            connection.markActive();
+            headerBlock.accept(
+                    ":status",
+                    HttpResponseStatus.valueOf(response.status()).codeAsText().toString());
+            response.headers().forEach(headerBlock);
+            send(this, method.equals("HEAD") ? BodyBuffer.EMPTY : response.body());
+            if (unsentBytes() > 0) {
+                hold(outgoing.length);
+            }
+        }
+    }
+
+    Http2ServerSession(ServerConnection connection, Channel channel) {
+        super(channel);
+        this.connection = connection;
+    }
+
+    void start() {
+        start(new Http2Settings().maxConcurrentStreams(STREAMS_MAX).maxHeaderListSize(ServerLimits.HEADER_BYTES_MAX));
+    }
+
+    @Override
+    void onHeaders(int streamId, Http2Headers headers, boolean endStream) throws Http2Exception {
+        if (streamId % 2 == 0) {
+            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "A client's stream ids are odd");
+        }
+        if (streamId <= lastPeerStreamId) {
+            Exchange withTrailers = streams.get(streamId);
+            if (withTrailers != null && endStream) {
+                finishRequest(withTrailers);
+            }
+            return;
+        }
+        lastPeerStreamId = streamId;
+        if (streams.size() >= STREAMS_MAX) {
+            writer.reset(streamId, Http2Error.REFUSED_STREAM);
+            return;
+        }
+        var exchange = new Exchange(streamId, headers);
+        streams.put(streamId, exchange);
+        unfinishedRequests++;
+        int headerBytes = HeaderSize.of(headers);
+        exchange.hold(headerBytes);
+        if (headerBytes > ServerLimits.HEADER_BYTES_MAX) {
+            exchange.accept(Refusals.HEADERS_TOO_LARGE);
+        } else if (exchange.method.isEmpty() || exchange.target.isEmpty()) {
+            exchange.accept(Refusals.MALFORMED);
+        }
+        if (endStream) {
+            finishRequest(exchange);
+        }
+    }
+
+    /** The rest of a refused body is read and dropped, because some clients lose the answer if the stream is reset. */
+    @Override
+    void onData(Exchange exchange, ByteBuf data, boolean endStream) {
+        if (exchange.headers != null) {
+            int limit = connection.bodyLimit(exchange.target);
+            if (exchange.incoming.length() + data.readableBytes() > limit) {
+                exchange.accept(Refusals.bodyTooLarge(limit));
+            } else {
+                exchange.hold(data.readableBytes());
+                exchange.incoming.append(data);
+            }
+        }
+        if (endStream) {
+            finishRequest(exchange);
+        }
+    }
+
+    private void finishRequest(Exchange exchange) {
+        if (exchange.whole) {
+            return;
+        }
+        exchange.whole = true;
+        unfinishedRequests--;
+        Http2Headers headers = exchange.headers;
+        if (headers == null) {
+            if (exchange.unsentBytes() == 0) {
+                end(exchange);
+            }
+            return;
+        }
+        exchange.headers = null;
+        exchange.hold(-exchange.bufferedBytes);
+        byte[] body = exchange.incoming.take();
+        CharSequence declared = headers.get(HttpHeaderNames.CONTENT_LENGTH);
+        if (declared != null && !AsciiString.contentEquals(declared, Integer.toString(body.length))) {
+            exchange.accept(Refusals.MALFORMED);
+        } else {
+            var request = new Request(exchange.method, exchange.target, new Http2HeadersView(headers), body);
+            connection.dispatch(request, exchange);
+        }
+    }
+
+    @Override
+    void onBodySent(Exchange exchange) {
+        if (exchange.whole) {
+            end(exchange);
+        }
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+        Exchange exchange = streams.get(streamId);
+        if (exchange != null) {
+            end(exchange);
+        }
+    }
+
+    @Override
+    public void onPingRead(ChannelHandlerContext context, long payload) {
+        connection.markActive();
+        super.onPingRead(context, payload);
+    }
+
+    private void end(Exchange exchange) {
+        remove(exchange);
+        exchange.answered = true;
+        exchange.hold(-exchange.bufferedBytes);
+        if (!exchange.whole) {
+            unfinishedRequests--;
+        }
+    }
+
+    /** A client that doesn't read its answers isn't read from. */
+    @Override
+    void onActivity() {
+        channel.config().setAutoRead(channel.isWritable());
+    }
+
+    @Override
+    public boolean owesAnswer() {
+        return streams.size() > unfinishedRequests + blocked.size();
+    }
+
+    @Override
+    public void expireRequests(long begunBeforeMs) {
+        if (unfinishedRequests == 0) {
+            return;
+        }
+        for (Exchange exchange : List.copyOf(streams.values())) {
+            if (!exchange.whole && exchange.begunAtMs < begunBeforeMs) {
+                writer.reset(exchange.id, Http2Error.CANCEL);
+                end(exchange);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package pay.tessaly.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP/1.1 and HTTP/2 on one port. Start and close it from outside its event loops. */
+public final class HttpServer implements AutoCloseable {
+    public static final int BODY_BYTES_MAX = 64 * 1024;
+
+    private final Channel listener;
+    private final Map<EventLoop, ServerLoop> loops;
+
+    private HttpServer(Channel listener, Map<EventLoop, ServerLoop> loops) {
+        this.listener = listener;
+        this.loops = loops;
+    }
+
+    /**
+     * @param tls from {@link Tls#forServer}, or null for plain text
+     * @param handlerForLoop called here, once for each of the group's loops
+     * @throws UncheckedIOException if the address can't be bound
+     */
+    public static HttpServer start(
+            EventLoopGroup group,
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            Function<EventLoop, Handler> handlerForLoop) {
+        return start(group, address, tls, handlerForLoop, _ -> BODY_BYTES_MAX);
+    }
+
+    /** @param bodyBytesMax the largest body for a request target, up to 64 MiB */
+    public static HttpServer start(
+            EventLoopGroup group,
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            Function<EventLoop, Handler> handlerForLoop,
+            ToIntFunction<String> bodyBytesMax) {
+        return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.standard(bodyBytesMax));
+    }
+
+    static HttpServer startWithLimits(
+            EventLoopGroup group,
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            Function<EventLoop, Handler> handlerForLoop,
+            ServerLimits limits) {
+        List<EventLoop> members = new ArrayList<>();
+        for (EventExecutor executor : group) {
+            members.add((EventLoop) executor);
+        }
+        int connectionsPerLoop = Math.ceilDiv(limits.connectionsMax(), members.size());
+        Map<EventLoop, ServerLoop> loops = new HashMap<>();
+        for (EventLoop loop : members) {
+            loops.put(loop, new ServerLoop(loop, handlerForLoop.apply(loop), limits, connectionsPerLoop));
+        }
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Objects.requireNonNull(loops.get(channel.eventLoop())).accept(channel, tls);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            loops.values().forEach(ServerLoop::close);
+            String where = address.getHostString() + ":" + address.getPort();
+            throw new UncheckedIOException(
+                    "Can't listen on " + where + ": " + bound.cause().getMessage(), new IOException(bound.cause()));
+        }
+        return new HttpServer(bound.channel(), loops);
+    }
+
+    public int port() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Stops listening and closes every connection. The event loops keep running. */
+    @Override
+    public void close() {
+        if (listener.isOpen()) {
+            listener.close().awaitUninterruptibly();
+            loops.values().forEach(ServerLoop::close);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+package pay.tessaly.http;
+
+/** The version of HTTP that a client speaks. */
+public enum Protocol {
+    HTTP_1_1,
+    HTTP_2
+}

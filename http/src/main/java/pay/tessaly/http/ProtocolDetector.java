@@ -1,0 +1,48 @@
+package pay.tessaly.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.util.List;
+
+/** Tells HTTP/2 from HTTP/1.1 by its preface, which a client also sends after choosing it with ALPN. */
+final class ProtocolDetector extends ByteToMessageDecoder {
+    private final ServerConnection connection;
+
+    ProtocolDetector(ServerConnection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        byte[] preface = FrameWriter.CLIENT_PREFACE;
+        for (int i = 0; i < Math.min(preface.length, input.readableBytes()); i++) {
+            if (input.getByte(input.readerIndex() + i) != preface[i]) {
+                var limits = new HttpDecoderConfig()
+                        .setMaxInitialLineLength(ServerLimits.HEADER_BYTES_MAX)
+                        .setMaxHeaderSize(ServerLimits.HEADER_BYTES_MAX);
+                var session = new Http1ServerSession(connection, context.channel());
+                connection.speak(session);
+                context.pipeline()
+                        .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), session)
+                        .remove(this);
+                return;
+            }
+        }
+        if (input.readableBytes() >= preface.length) {
+            input.skipBytes(preface.length);
+            var session = new Http2ServerSession(connection, context.channel());
+            connection.speak(session);
+            session.start();
+            context.pipeline().remove(this);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        connection.close();
+    }
+}

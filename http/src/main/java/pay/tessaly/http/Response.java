@@ -1,0 +1,17 @@
+package pay.tessaly.http;
+
+import java.nio.charset.StandardCharsets;
+
+/**
+ * A whole answer. The body is shared, not copied.
+ *
+ * @param status on the client, 0 means that no answer came: a timeout, a reset or no connection
+ */
+public record Response(int status, Headers headers, byte[] body) {
+    /** The request may or may not have reached the server. */
+    public static final Response NO_ANSWER = new Response(0, Headers.NONE, BodyBuffer.EMPTY);
+
+    public String bodyText() {
+        return new String(body, StandardCharsets.UTF_8);
+    }
+}
