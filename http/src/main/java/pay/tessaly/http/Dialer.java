@@ -3,6 +3,7 @@ package pay.tessaly.http;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -63,11 +64,20 @@ record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
                     if (handshake.isSuccess()) {
                         onOpen.accept(channel);
                     } else {
+                        channel.pipeline().addLast(new ReportedAlready());
                         onFailure.accept(handshake.cause());
                     }
                 });
                 channel.pipeline().addLast(handler);
             }
         });
+    }
+
+    /** Keeps Netty from logging a failed handshake again, with a stack trace, at every attempt. */
+    private static final class ReportedAlready extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
     }
 }
