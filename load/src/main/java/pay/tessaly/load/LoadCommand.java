@@ -1,0 +1,140 @@
+package pay.tessaly.load;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.load.plan.Part;
+import pay.tessaly.load.report.Report;
+import pay.tessaly.load.workload.InvalidWorkloadException;
+import pay.tessaly.load.workload.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tpay load}. */
+@Command(
+        name = "load",
+        description =
+                "Plays a workload against a running cluster and its simulated gateway, then audits every checkout.",
+        footer = {
+            "",
+            "Needs TPAY_ADMIN_KEY and TPAY_GATEWAY_KEY. Exits 0 on a pass, 1 on a failure, and 2 if the run was partial or could not be made."
+        })
+public final class LoadCommand implements Callable<Integer> {
+    private static final int NO_VERDICT = 2;
+    private static final int MAX_THREADS = 256;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "The workload file.")
+    private Path file;
+
+    @Option(
+            names = "--base",
+            required = true,
+            paramLabel = "RATE",
+            description = "Checkouts a second at a rate of 1, over all parts.")
+    private double base;
+
+    @Option(names = "--url", required = true, split = ",", paramLabel = "URL", description = "The nodes.")
+    private List<URI> nodes;
+
+    @Option(
+            names = "--gateway",
+            required = true,
+            split = ",",
+            paramLabel = "URL",
+            description = "The simulated gateways.")
+    private List<URI> gateways;
+
+    @Option(names = "--json", paramLabel = "OUT", description = "Also write the report to this file.")
+    private @Nullable Path json;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
+    private @Nullable Long seed;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Client threads. By default, as many as the rate needs.")
+    private int threads;
+
+    @Option(names = "--part", paramLabel = "I/N", description = "Play share I of N, counted from 0. Needs --start-at.")
+    private String part = "0/1";
+
+    @Option(names = "--start-at", paramLabel = "EPOCH_MS", description = "When to start: the same for every part.")
+    private @Nullable Long startAt;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LoadRun.Options options = checkedOptions();
+        try {
+            Workload workload =
+                    seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+            workload.gatewayKeyTtlS()
+                    .ifPresent(ttlS -> System.out.println("The gateway will forget keys after " + ttlS
+                            + " s; the nodes' --gateway-key-ttl must say the same."));
+            Report report = new LoadRun(
+                            workload,
+                            base,
+                            nodes,
+                            gateways,
+                            secret("TPAY_ADMIN_KEY"),
+                            secret("TPAY_GATEWAY_KEY"),
+                            options)
+                    .run(_ -> {});
+            report.print(System.out);
+            if (json != null) {
+                Files.writeString(json, report.toJson().toPrettyString() + "\n");
+            }
+            return report.verdict().exitCode();
+        } catch (InvalidWorkloadException | LoadFailure e) {
+            spec.commandLine().getErr().println(spec.qualifiedName() + ": " + e.getMessage());
+            return NO_VERDICT;
+        }
+    }
+
+    private LoadRun.Options checkedOptions() {
+        require(base > 0 && Double.isFinite(base), "--base must be a positive number, not " + base);
+        require(threads >= 0 && threads <= MAX_THREADS, "--threads must be from 1 to " + MAX_THREADS);
+        Stream.concat(nodes.stream(), gateways.stream())
+                .forEach(url -> require(
+                        url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
+                        "expected a URL such as http://127.0.0.1:7101, not " + url));
+        require(
+                json == null
+                        || (!Files.isDirectory(json)
+                                && Files.isDirectory(json.toAbsolutePath().resolveSibling(""))),
+                "--json must name a file in a folder that exists, not " + json);
+        String partForm = "--part must be I/N with I from 0 to N-1 and N at most " + Part.MAX_COUNT + ", not " + part;
+        require(part.matches("[0-9]{1,4}/[0-9]{1,4}"), partForm);
+        int index = Integer.parseInt(part.split("/")[0]);
+        int count = Integer.parseInt(part.split("/")[1]);
+        require(index < count && count <= Part.MAX_COUNT, partForm);
+        require(count == 1 || startAt != null, "--part needs --start-at, with the same time for every part");
+        return new LoadRun.Options(
+                new Part(index, count), threads, startAt == null ? OptionalLong.empty() : OptionalLong.of(startAt));
+    }
+
+    private String secret(String name) {
+        String value = System.getenv().getOrDefault(name, "");
+        require(!value.isBlank(), name + " is not set in the environment");
+        return value;
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new ParameterException(spec.commandLine(), otherwise);
+        }
+    }
+}

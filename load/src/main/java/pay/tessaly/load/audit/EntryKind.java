@@ -1,0 +1,84 @@
+package pay.tessaly.load.audit;
+
+import static pay.tessaly.load.history.Accounts.CLEARING;
+import static pay.tessaly.load.history.Accounts.FEES;
+import static pay.tessaly.load.history.Accounts.REFUNDS_DUE;
+import static pay.tessaly.load.history.Accounts.TAX;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.load.history.Accounts;
+import pay.tessaly.load.history.JournalEntry.Posting;
+
+/** The API's table of entries, written out apart from the product's own so that one mistake can't be in both. */
+enum EntryKind {
+    SALE,
+    CAPTURE_HELD,
+    CAPTURE_REVERSED,
+    REFUND_RESERVED,
+    REFUND_PAID,
+    REFUND_FAILED,
+    PAYOUT_RESERVED,
+    PAYOUT_PAID,
+    PAYOUT_FAILED;
+
+    private static final Map<String, EntryKind> BY_NAME =
+            Stream.of(values()).collect(Collectors.toMap(EntryKind::toString, Function.identity()));
+
+    static @Nullable EntryKind named(String name) {
+        return BY_NAME.get(name);
+    }
+
+    /** The postings that an entry must have, once those of zero are left out. */
+    List<Posting> postings(String seller, long amount, long fee, long tax) {
+        String payable = Accounts.payable(seller);
+        return switch (this) {
+            case SALE ->
+                List.of(
+                        debit(CLEARING, amount),
+                        debit(payable, fee),
+                        credit(payable, amount - tax),
+                        credit(TAX, tax),
+                        credit(FEES, fee));
+            case CAPTURE_HELD -> move(amount, CLEARING, REFUNDS_DUE);
+            case CAPTURE_REVERSED, REFUND_PAID -> move(amount, REFUNDS_DUE, CLEARING);
+            case REFUND_RESERVED ->
+                List.of(
+                        debit(payable, amount - tax),
+                        debit(TAX, tax),
+                        debit(FEES, fee),
+                        credit(REFUNDS_DUE, amount),
+                        credit(payable, fee));
+            case REFUND_FAILED ->
+                REFUND_RESERVED.postings(seller, amount, fee, tax).stream()
+                        .map(posting -> new Posting(
+                                posting.account(), /* debit= */ posting.credit(), /* credit= */ posting.debit()))
+                        .toList();
+            case PAYOUT_RESERVED -> move(amount, payable, Accounts.inTransit(seller));
+            case PAYOUT_PAID -> move(amount, Accounts.inTransit(seller), CLEARING);
+            case PAYOUT_FAILED -> move(amount, Accounts.inTransit(seller), payable);
+        };
+    }
+
+    private static List<Posting> move(long amount, String debited, String credited) {
+        return List.of(debit(debited, amount), credit(credited, amount));
+    }
+
+    private static Posting debit(String account, long amount) {
+        return new Posting(account, amount, 0);
+    }
+
+    private static Posting credit(String account, long amount) {
+        return new Posting(account, 0, amount);
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,114 @@
+package pay.tessaly.load.audit;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.load.audit.JournalFacts.Visibility;
+import pay.tessaly.load.history.Findings;
+import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.JournalEntry;
+import pay.tessaly.load.history.JournalEntry.Posting;
+import pay.tessaly.load.history.Ledger;
+import pay.tessaly.load.history.Ledger.Account;
+import pay.tessaly.load.history.Promise;
+import pay.tessaly.load.history.Totals;
+
+/** Replays one share of the journal into its own books, with the checks that hold for any entry, whoever caused it. */
+final class JournalReader {
+    /** An account's running sums. */
+    static final class Book {
+        private final @Nullable AccountReads reads;
+        private long debits;
+        private long credits;
+        private long postings;
+
+        Book(@Nullable AccountReads reads) {
+            this.reads = reads;
+        }
+
+        Totals totals() {
+            return new Totals(debits, credits);
+        }
+
+        long postings() {
+            return postings;
+        }
+
+        Book add(Book other) {
+            debits += other.debits;
+            credits += other.credits;
+            postings += other.postings;
+            return this;
+        }
+    }
+
+    private final int share;
+    private final int shares;
+    private final Findings findings;
+    private final JournalFacts facts;
+    private final BalanceAudit balances;
+    private final EntryIds ids;
+    private final Map<Account, Book> books = new HashMap<>();
+    private String cursor = "";
+    private long entries;
+
+    JournalReader(int share, int shares, History history, JournalFacts facts, BalanceAudit balances) {
+        this.share = share;
+        this.shares = shares;
+        this.facts = facts;
+        this.balances = balances;
+        findings = history.findings();
+        ids = new EntryIds(history.plan().part());
+    }
+
+    void catchUp(Ledger ledger) throws IOException {
+        cursor = ledger.readJournal(share, shares, cursor, this::replay);
+    }
+
+    private void replay(JournalEntry entry) {
+        entries++;
+        ids.add(entry.id());
+        Visibility visibility = facts.add(entry);
+        long difference = 0;
+        boolean wellFormed = !entry.postings().isEmpty();
+        for (Posting posting : entry.postings()) {
+            difference += posting.debit() - posting.credit();
+            wellFormed &=
+                    Math.min(posting.debit(), posting.credit()) == 0 && Math.max(posting.debit(), posting.credit()) > 0;
+            Book book = books.computeIfAbsent(
+                    new Account(posting.account(), entry.currency()), account -> new Book(balances.of(account)));
+            book.debits += posting.debit();
+            book.credits += posting.credit();
+            book.postings++;
+            if (book.reads != null) {
+                book.reads.add(posting, visibility);
+            }
+            if (posting.debit() > 0
+                    && book.debits > book.credits
+                    && entry.kind().equals("payout_reserved")) {
+                findings.broken(
+                        Promise.OVERDRAFT,
+                        "payout " + entry.payout() + " left " + posting.account() + " at "
+                                + book.totals().balance());
+            }
+        }
+        if (difference != 0) {
+            findings.broken(Promise.ENTRIES, "debits less credits are " + difference + " in " + entry);
+        } else if (!wellFormed) {
+            findings.broken(Promise.ENTRIES, "a posting is not one positive debit or credit in " + entry);
+        }
+    }
+
+    long entries() {
+        return entries;
+    }
+
+    EntryIds ids() {
+        return ids;
+    }
+
+    Map<Account, Book> books() {
+        return books;
+    }
+}

@@ -1,0 +1,134 @@
+package pay.tessaly.load.audit;
+
+import static pay.tessaly.load.history.RunClock.NEVER;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import pay.tessaly.load.audit.GatewayTrail.Mark;
+import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.Latencies;
+import pay.tessaly.load.history.Sightings;
+import pay.tessaly.load.history.Status;
+import pay.tessaly.load.workload.Pass.Window;
+
+/** What became of a part's checkouts, as the audit found it. A share or time with nothing to measure is NaN. */
+public final class Outcomes {
+    private final History history;
+    private final Sightings seen;
+    private final GatewayFacts gateway;
+    private final long[] checkoutFinalUs;
+    private final long[] transferFinalUs;
+    private final long entries;
+
+    Outcomes(History history, GatewayFacts gateway, long[] checkoutFinalUs, long[] transferFinalUs, long entries) {
+        this.history = history;
+        this.gateway = gateway;
+        this.checkoutFinalUs = checkoutFinalUs;
+        this.transferFinalUs = transferFinalUs;
+        this.entries = entries;
+        seen = history.checkouts();
+    }
+
+    private long count(IntPredicate which) {
+        return IntStream.range(0, checkoutFinalUs.length)
+                .parallel()
+                .filter(which)
+                .count();
+    }
+
+    private boolean isScheduledIn(Window window, int checkout) {
+        return window.covers(history.plan().scheduledUs(checkout));
+    }
+
+    public long entries() {
+        return entries;
+    }
+
+    public long gatewayOperations() {
+        return gateway.operations();
+    }
+
+    public long accepted() {
+        return count(history::isAccepted);
+    }
+
+    public long endedAs(Status status) {
+        return count(checkout -> seen.status(checkout) == status);
+    }
+
+    public long completedIn(Window window) {
+        return count(checkout -> seen.status(checkout) == Status.COMPLETED && window.covers(checkoutFinalUs[checkout]));
+    }
+
+    public double acceptedShare(Window window) {
+        return (double) count(checkout -> isScheduledIn(window, checkout) && history.isAccepted(checkout))
+                / count(checkout -> isScheduledIn(window, checkout));
+    }
+
+    public double unforcedCompensationShare() {
+        return (double) count(checkout -> seen.status(checkout) == Status.COMPENSATED
+                        && !gateway.checkouts.has(checkout, Mark.ISSUER_DECLINED))
+                / count(checkout -> seen.status(checkout) != Status.UNSEEN);
+    }
+
+    /** The time that the cluster added to followed checkouts, leaving out those hit by a gateway fault or open when a node fault began. */
+    public Latencies overhead(Window window, List<Long> faultStartsUs) {
+        Latencies overhead = new Latencies();
+        followed()
+                .filter(checkout -> isScheduledIn(window, checkout) && !gateway.checkouts.has(checkout, Mark.FAULTED))
+                .forEach(checkout -> {
+                    long fromUs = history.plan().scheduledUs(checkout);
+                    long toUs = seen.seenFinalUs(checkout);
+                    if (faultStartsUs.stream().noneMatch(faultUs -> fromUs <= faultUs && faultUs < toUs)) {
+                        overhead.add(toUs - fromUs - gateway.workingUs(checkout));
+                    }
+                });
+        return overhead;
+    }
+
+    /** How much later followed checkouts were seen final than the time that the audit worked out for them. */
+    public Latencies sightingLag() {
+        Latencies lag = new Latencies();
+        followed()
+                .filter(checkout -> checkoutFinalUs[checkout] != NEVER)
+                .forEach(checkout -> lag.add(seen.seenFinalUs(checkout) - checkoutFinalUs[checkout]));
+        return lag;
+    }
+
+    private IntStream followed() {
+        return IntStream.range(0, checkoutFinalUs.length)
+                .filter(checkout -> history.isFollowed(checkout) && history.isAccepted(checkout));
+    }
+
+    /** From the heal until everything accepted before it was final. Infinite if something never was. */
+    public double healToLastFinalS(long healUs) {
+        return seconds(LongStream.concat(
+                IntStream.range(0, checkoutFinalUs.length)
+                        .filter(number -> seen.acceptedUs(number) <= healUs)
+                        .mapToLong(number -> checkoutFinalUs[number] - healUs),
+                IntStream.range(0, transferFinalUs.length)
+                        .filter(number -> history.transfers().acceptedUs(number) <= healUs)
+                        .mapToLong(number -> transferFinalUs[number] - healUs)));
+    }
+
+    /** The longest that anything took to be final after the heal or its acceptance, whichever was later. */
+    public double slowestFinalS(long healUs) {
+        return seconds(LongStream.concat(
+                delays(seen, checkoutFinalUs, healUs), delays(history.transfers(), transferFinalUs, healUs)));
+    }
+
+    private static LongStream delays(Sightings seen, long[] finalUs, long healUs) {
+        return IntStream.range(0, finalUs.length)
+                .filter(number -> seen.status(number) != Status.UNSEEN)
+                .mapToLong(number -> finalUs[number] - Math.max(healUs, seen.acceptedUs(number)));
+    }
+
+    private static double seconds(LongStream delaysUs) {
+        return delaysUs.parallel()
+                .mapToDouble(delayUs -> delayUs > NEVER / 2 ? Double.POSITIVE_INFINITY : Math.max(0, delayUs) / 1e6)
+                .max()
+                .orElse(Double.NaN);
+    }
+}

@@ -1,0 +1,114 @@
+package pay.tessaly.load.history;
+
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.load.plan.Plan;
+import pay.tessaly.load.workload.Workload;
+
+/** Everything that one part's clients sent and were told. */
+public final class History {
+    /** Checkouts followed with {@code ?wait=}: at least this share, and at a low rate this many a second. */
+    private static final double MIN_FOLLOWED_SHARE = 0.01;
+
+    private static final double MIN_FOLLOWED_PER_S = 200;
+
+    /** Room for twice the mean number of payouts and refunds, plus this many groups. */
+    private static final int SPARE_TRANSFER_GROUPS = 200;
+
+    private final Plan plan;
+    private final Findings findings = new Findings();
+    private final double followedShare;
+    private final Sightings checkouts;
+    private final boolean[] accepted;
+    private final Sightings transfers;
+    private final @Nullable Transfer[] requests;
+    private final Transfer.@Nullable Returned[] returned;
+    private final AtomicInteger transferCount = new AtomicInteger();
+    private final Queue<BalanceRead> balanceReads = new ConcurrentLinkedQueue<>();
+
+    public History(Plan plan) {
+        this.plan = plan;
+        Workload.Client client = plan.workload().client();
+        // Refunds need enough completed checkouts to pick from even when nothing else reads a status.
+        followedShare = Math.max(
+                Math.max(MIN_FOLLOWED_SHARE, client.statusReadsPerCheckout() < 1 ? 2 * client.refundsPerCheckout() : 0),
+                MIN_FOLLOWED_PER_S * plan.part().count() / plan.base());
+        checkouts = new Sightings(
+                plan.checkouts(), findings, number -> "checkout " + plan.ids().of(number));
+        accepted = new boolean[plan.checkouts()];
+        int capacity = (int) (2 * (client.payoutsPerCheckout() + client.refundsPerCheckout()) * plan.checkouts())
+                + SPARE_TRANSFER_GROUPS * client.concurrentPayoutsSameSeller();
+        requests = new Transfer[capacity];
+        returned = new Transfer.Returned[capacity];
+        transfers = new Sightings(capacity, findings, this::transferName);
+    }
+
+    private String transferName(int number) {
+        return switch (transfer(number)) {
+            case Transfer.Payout payout -> "payout " + plan.ids().of(number) + " of s-" + payout.seller();
+            case Transfer.Refund refund ->
+                "refund " + plan.ids().of(number) + " of checkout " + plan.ids().of(refund.checkout());
+        };
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    public Findings findings() {
+        return findings;
+    }
+
+    public Sightings checkouts() {
+        return checkouts;
+    }
+
+    public boolean isFollowed(int checkout) {
+        return plan.isInSample(checkout, followedShare);
+    }
+
+    /** The first submit or a retry of it was answered as saved. A duplicate's answer doesn't count. */
+    public void accept(int checkout) {
+        accepted[checkout] = true;
+    }
+
+    public boolean isAccepted(int checkout) {
+        return accepted[checkout];
+    }
+
+    public Sightings transfers() {
+        return transfers;
+    }
+
+    /** Numbers a new payout or refund. */
+    public int add(Transfer transfer) {
+        int number = transferCount.getAndIncrement();
+        requests[number] = transfer;
+        return number;
+    }
+
+    public int transferCount() {
+        return transferCount.get();
+    }
+
+    public Transfer transfer(int number) {
+        return Objects.requireNonNull(requests[number]);
+    }
+
+    public void showReturned(int refund, Transfer.Returned shown) {
+        returned[refund] = shown;
+    }
+
+    /** The fee and tax that a succeeded refund's answer showed. */
+    public Transfer.@Nullable Returned returned(int refund) {
+        return returned[refund];
+    }
+
+    public Collection<BalanceRead> balanceReads() {
+        return balanceReads;
+    }
+}

@@ -1,0 +1,22 @@
+package pay.tessaly.load.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The cluster's books, as the audit reads them after a run. Calls block, and may be made from many threads. */
+public interface Ledger {
+    record Account(String name, String currency) {}
+
+    /**
+     * Reads one of {@code parts} shares of the journal from a cursor (empty for the start) to its end, and returns the
+     * cursor there. One seller's entries are all in one share, in the order posted.
+     */
+    String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException;
+
+    /** By currency. */
+    Map<String, Totals> trialBalance() throws IOException;
+
+    List<Totals> totals(List<Account> accounts) throws IOException;
+}

@@ -1,0 +1,65 @@
+package pay.tessaly.load.traffic;
+
+import io.netty.channel.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** One event loop's connections to the nodes, each opened on first use. */
+final class Connections {
+    /** After this much silence a request has no definite answer. */
+    static final long SILENCE_MS = 5000;
+
+    private static final byte[] NO_BODY = {};
+
+    private final EventLoop loop;
+    private final Nodes nodes;
+    private final @Nullable HttpClient[][] clients;
+    private final int[] turn;
+
+    Connections(EventLoop loop, Nodes nodes, int perNode) {
+        this.loop = loop;
+        this.nodes = nodes;
+        clients = new HttpClient[nodes.count()][perNode];
+        turn = new int[nodes.count()];
+    }
+
+    static boolean isSaved(Response response) {
+        return response.status() == 200 || response.status() == 202;
+    }
+
+    static boolean isRefused(Response response) {
+        return response.status() == 429 || response.status() == 503;
+    }
+
+    static boolean isDefinite(Response response) {
+        return response.status() == 503 || (response.status() != 0 && response.status() < 500);
+    }
+
+    void get(int node, String target, long timeoutMs, Consumer<Response> then) {
+        send(node, new Request("GET", target, nodes.headers(), NO_BODY), timeoutMs, then);
+    }
+
+    void put(int node, String target, byte[] body, Consumer<Response> then) {
+        send(node, new Request("PUT", target, nodes.headers(), body), SILENCE_MS, then);
+    }
+
+    private void send(int node, Request request, long timeoutMs, Consumer<Response> then) {
+        int slot = turn[node];
+        turn[node] = (slot + 1) % clients[node].length;
+        HttpClient client = clients[node][slot];
+        if (client == null) {
+            client = new HttpClient(loop, nodes.url(node), null);
+            clients[node][slot] = client;
+        }
+        client.send(request, timeoutMs, response -> {
+            // A 5xx may be one shard's trouble, which every node shares. Probes tell whether it is this node's.
+            if (response.status() == 0) {
+                nodes.failed(node);
+            }
+            then.accept(response);
+        });
+    }
+}

@@ -1,0 +1,63 @@
+package pay.tessaly.load.traffic;
+
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+import pay.tessaly.http.Headers;
+
+/** The cluster as a load balancer sees it: a node that fails a request or a probe is skipped for a second. */
+public final class Nodes {
+    public static final int NONE = -1;
+
+    private static final long SKIP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_DRAWS = 32;
+
+    private final List<URI> urls;
+    private final Headers headers;
+    private final AtomicLongArray skipUntilNanos;
+
+    public Nodes(List<URI> urls, String adminKey) {
+        this.urls = List.copyOf(urls);
+        headers = Headers.of("authorization", "Bearer " + adminKey, "content-type", "application/json");
+        skipUntilNanos = new AtomicLongArray(urls.size());
+        for (int node = 0; node < urls.size(); node++) {
+            skipUntilNanos.set(node, System.nanoTime());
+        }
+    }
+
+    public int count() {
+        return urls.size();
+    }
+
+    URI url(int node) {
+        return urls.get(node);
+    }
+
+    Headers headers() {
+        return headers;
+    }
+
+    void failed(int node) {
+        skipUntilNanos.lazySet(node, System.nanoTime() + SKIP_NANOS);
+    }
+
+    boolean isSkipped(int node) {
+        return System.nanoTime() - skipUntilNanos.get(node) < 0;
+    }
+
+    /** Any node but {@code avoided}, and one that isn't skipped if a few draws find it. */
+    int pick(RandomGenerator random, int avoided) {
+        int node = 0;
+        for (int draw = 0; draw < MAX_DRAWS; draw++) {
+            node = avoided == NONE || count() == 1
+                    ? random.nextInt(count())
+                    : (avoided + 1 + random.nextInt(count() - 1)) % count();
+            if (!isSkipped(node)) {
+                break;
+            }
+        }
+        return node;
+    }
+}

@@ -1,0 +1,120 @@
+package pay.tessaly.load.traffic;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import pay.tessaly.http.Response;
+import pay.tessaly.load.history.Accounts;
+import pay.tessaly.load.history.JournalEntry;
+import pay.tessaly.load.history.Ledger;
+import pay.tessaly.load.history.RunClock;
+import pay.tessaly.load.history.Totals;
+
+/** Reads the books through the public API, trying other nodes for a while when one fails. */
+public final class RemoteLedger implements Ledger {
+    private static final int PAGE_ENTRIES = 2000;
+    private static final int MAX_OPEN_ACCOUNT_READS = 500;
+    private static final long TIMEOUT_MS = 20_000;
+    private static final long RETRY_MS = 300;
+
+    private record Line(EventLoop loop, Connections connections) {}
+
+    private final Nodes nodes;
+    private final RunClock clock;
+    private final Duration patience;
+    private final List<Line> lines = new ArrayList<>();
+
+    public RemoteLedger(Nodes nodes, RunClock clock, EventLoopGroup loops, Duration patience) {
+        this.patience = patience;
+        this.nodes = nodes;
+        this.clock = clock;
+        loops.forEach(_ -> {
+            EventLoop loop = loops.next();
+            lines.add(new Line(loop, new Connections(loop, nodes, 1)));
+        });
+    }
+
+    @Override
+    public String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException {
+        Timestamps timestamps = new Timestamps(clock);
+        String cursor = after;
+        while (true) {
+            String target = "/v1/journal?part=" + part + "&parts=" + parts + "&limit=" + PAGE_ENTRIES
+                    + (cursor.isEmpty() ? "" : "&after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+            JournalPage page = await(target, get(target), body -> JournalPage.parse(body, timestamps));
+            page.entries().forEach(reader);
+            if (!page.more()) {
+                return page.next();
+            }
+            if (page.next().equals(cursor)) {
+                throw new IOException(target + " says there is more, but its cursor doesn't move");
+            }
+            cursor = page.next();
+        }
+    }
+
+    @Override
+    public Map<String, Totals> trialBalance() throws IOException {
+        String target = "/v1/trial-balance";
+        return await(target, get(target), Json::trialBalance);
+    }
+
+    @Override
+    public List<Totals> totals(List<Account> accounts) throws IOException {
+        List<String> targets = accounts.stream()
+                .map(account -> Accounts.path(account.name(), account.currency()))
+                .toList();
+        List<CompletableFuture<Response>> reads = new ArrayList<>();
+        List<Totals> totals = new ArrayList<>();
+        for (int index = 0; index < targets.size(); index++) {
+            while (reads.size() < Math.min(targets.size(), index + MAX_OPEN_ACCOUNT_READS)) {
+                reads.add(get(targets.get(reads.size())));
+            }
+            totals.add(await(targets.get(index), reads.get(index), Json::account));
+        }
+        return totals;
+    }
+
+    private static <T> T await(String target, CompletableFuture<Response> read, Function<byte[], T> parser)
+            throws IOException {
+        Response response = read.join();
+        if (response.status() != 200) {
+            throw new IOException(target + " got " + (response.status() == 0 ? "no answer" : Client.quote(response)));
+        }
+        try {
+            return parser.apply(response.body());
+        } catch (RuntimeException e) {
+            throw new IOException(target + " had a bad answer: " + e.getMessage(), e);
+        }
+    }
+
+    private CompletableFuture<Response> get(String target) {
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        Line line = lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
+        long giveUpUs = clock.nowUs() + patience.toMillis() * 1000;
+        line.loop().execute(() -> attempt(line, target, giveUpUs, result));
+        return result;
+    }
+
+    private void attempt(Line line, String target, long giveUpUs, CompletableFuture<Response> result) {
+        line.connections().get(nodes.pick(ThreadLocalRandom.current(), Nodes.NONE), target, TIMEOUT_MS, response -> {
+            boolean mayHelp = Connections.isRefused(response) || !Connections.isDefinite(response);
+            if (mayHelp && clock.nowUs() < giveUpUs) {
+                line.loop().schedule(() -> attempt(line, target, giveUpUs, result), RETRY_MS, TimeUnit.MILLISECONDS);
+            } else {
+                result.complete(response);
+            }
+        });
+    }
+}
