@@ -3,7 +3,6 @@ package pay.tessaly.cli;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.OnInterrupt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,7 +33,7 @@ final class UpCommand implements Callable<Integer> {
                     .formatted(folder, state.ports().first()));
         }
         try (LocalCluster cluster = new LocalCluster(LocalCluster.Spec.plain(folder, state.ports(), state.secrets()))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster)));
+            OnInterrupt.close(cluster);
             System.out.println("Starting the simulated gateway and three nodes...");
             cluster.start();
             printWelcome(cluster, state.secrets().adminKey());
@@ -77,11 +77,4 @@ final class UpCommand implements Callable<Integer> {
         }
     }
 
-    private static void stop(LocalCluster cluster) {
-        try {
-            cluster.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 }

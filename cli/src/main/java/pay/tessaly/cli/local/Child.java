@@ -116,6 +116,11 @@ public final class Child {
         return Optional.ofNullable(crash);
     }
 
+    /** False while it is dead or frozen. */
+    public synchronized boolean isRunning() {
+        return process != null && process.isAlive() && pauses == 0;
+    }
+
     synchronized Optional<Long> pid() {
         return Optional.ofNullable(process).map(Process::pid);
     }

@@ -41,6 +41,15 @@ public record CpuSet(List<Integer> cpus) {
         return new CpuSet(cpus.subList(from, Math.max(from + 1, (index + 1) * size() / parts)));
     }
 
+    /** taskset quietly drops CPUs that don't exist, which would leave a benchmark with fewer than it reports. */
+    public void requireUsable() {
+        String granted = Tools.run("taskset", "-c", toString(), "grep", "Cpus_allowed_list", "/proc/self/status");
+        CpuSet missing = without(parse(granted.substring(granted.indexOf(':') + 1)));
+        if (missing.size() > 0) {
+            throw new CommandFailure("this machine doesn't offer CPUs " + missing);
+        }
+    }
+
     /** Moves every thread of this process onto these CPUs. Processes started later inherit them. */
     public void pinThisProcess() {
         Tools.run(

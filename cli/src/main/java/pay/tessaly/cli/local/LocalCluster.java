@@ -2,6 +2,7 @@ package pay.tessaly.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.Founding.Shape;
 
 /** A simulated gateway and some nodes, each a process of its own that dies with this one. */
-public final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements Closeable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_GRACE = Duration.ofSeconds(10);
     private static final int SEED_NODES = 3;

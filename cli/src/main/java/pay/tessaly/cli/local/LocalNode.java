@@ -5,7 +5,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** One node of a local cluster: its process and its disk. */
+/** One node of a local cluster: its process and its disk. Work on the disk holds the process's lock, as faults may overlap. */
 public record LocalNode(Child process, URI url, Path data) {
     public String name() {
         return process.name();
@@ -15,25 +15,26 @@ public record LocalNode(Child process, URI url, Path data) {
     public Path copyDisk() throws IOException {
         Path copy =
                 Files.createTempDirectory(data.getParent(), name() + "-copy-").resolve("data");
+synchronized (process) {
         process.pause();
         try {
             Folders.copy(data, copy);
         } finally {
             process.resume();
-        }
+        }}
         return copy;
     }
 
     /** The node must be dead. */
     public void wipeDisk() throws IOException {
-        Folders.delete(data);
-        Files.createDirectory(data);
+synchronized (process) { Folders.delete(data);
+        Files.createDirectory(data); }
     }
 
     /** The node must be dead. */
     public void restoreDisk(Path copy) throws IOException {
-        Folders.delete(data);
-        Files.move(copy, data);
+synchronized (process) { Folders.delete(data);
+        Files.move(copy, data); }
         Files.delete(copy.getParent());
     }
 }

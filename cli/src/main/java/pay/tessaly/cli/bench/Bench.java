@@ -1,0 +1,112 @@
+package pay.tessaly.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.CpuSet;
+import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.OnInterrupt;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.load.LoadFailure;
+import pay.tessaly.load.LoadRun;
+import pay.tessaly.load.report.Report;
+import pay.tessaly.load.workload.NodeFault;
+import pay.tessaly.load.workload.Workload;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One workload on one fresh cluster. {@code keep} is where to leave its data and logs. */
+public record Bench(Workload workload, double base, Shape shape, @Nullable CpuSet nodeCpus, @Nullable Path keep) {
+    private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    /** The load generator's report, with what only the owner of the processes can see. */
+    public static final class Result {
+        private final Report report;
+        private final Costs costs;
+        private final List<FaultPlayer.Event> events;
+
+        private Result(Report report, Costs costs, List<FaultPlayer.Event> events) {
+            this.report = report;
+            this.costs = costs;
+            this.events = events;
+        }
+
+        public Report report() {
+            return report;
+        }
+
+        /** The last line is the verdict. */
+        public void print() {
+            costs.print(System.out);
+            report.print(System.out);
+        }
+
+        public ObjectNode toJson() {
+            ObjectNode json = report.toJson();
+            json.setAll(JSON.<ObjectNode>valueToTree(costs));
+            return json.set("node_events", JSON.valueToTree(events));
+        }
+    }
+
+    public Bench {
+        if (!(base > 0 && Double.isFinite(base))) {
+            throw new CommandFailure("--base must be a positive number, not " + base);
+        }
+    }
+
+    public Result run() throws IOException, InterruptedException {
+        Secrets secrets = Secrets.fresh();
+        try (RunFolder folder = RunFolder.create(keep)) {
+            LocalCluster cluster = new LocalCluster(spec(folder.path(), secrets));
+            OnInterrupt.close(cluster, folder);
+            UsageSampler usage = new UsageSampler(cluster);
+            FaultPlayer faults = new FaultPlayer(workload, cluster, usage);
+            Report report;
+            try (cluster;
+                    usage;
+                    faults) {
+                System.out.printf("Starting the simulated gateway and %d nodes in %s%n", shape.nodes(), folder.path());
+                cluster.start();
+                report = play(cluster, secrets, usage, faults);
+            }
+            return new Result(report, Costs.measure(usage, report, workload.durationS()), faults.events());
+        }
+    }
+
+    private Report play(LocalCluster cluster, Secrets secrets, UsageSampler usage, FaultPlayer faults)
+            throws InterruptedException {
+        LoadRun load = new LoadRun(
+                workload, base, cluster.nodeUrls(), List.of(cluster.gatewayUrl()), secrets.adminKey(), secrets.gatewayKey());
+        try {
+            Report report = load.run(firstArrivalNanos -> {
+                RunClock clock = new RunClock(firstArrivalNanos);
+                usage.start(clock);
+                faults.start(clock, fault -> load.noteFault(fault.atS(), fault.atS() + fault.forS()));
+            });
+            // The audit may be clean although a process died, but such a run must never pass.
+            cluster.crashes().forEach(report.findings()::gap);
+            faults.failures().forEach(report.findings()::gap);
+            return report;
+        } catch (LoadFailure e) {
+            cluster.crashes().forEach(System.err::println);
+            throw e;
+        }
+    }
+
+    private LocalCluster.Spec spec(Path folder, Secrets secrets) {
+        // Rounded down, since a node must never believe that a key lasts longer than it does.
+        Duration keyTtl = Duration.ofSeconds((long) workload.gatewayKeyTtlS().orElse((double) USUAL_KEY_TTL.toSeconds()));
+        // Relays cost time and CPU, so only a run that needs them gets them.
+        boolean relayed = workload.nodeFaults().stream().anyMatch(fault -> fault.kind() == NodeFault.Kind.ISOLATE);
+        return new LocalCluster.Spec(folder, shape, Ports.random(shape.nodes()), secrets, nodeCpus, keyTtl, relayed);
+    }
+}

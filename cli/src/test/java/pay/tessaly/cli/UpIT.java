@@ -1,0 +1,74 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Proc;
+import pay.tessaly.cli.local.Secrets;
+
+class UpIT {
+    private static final String ORDER = """
+            {"shopper": "u-1", "currency": "USD", "payment_method": "tok_visa",
+             "legs": [{"seller": "s-17", "amount": 2599, "fee": 260, "tax": 193}]}
+            """;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void keepsDataAndKeysAcrossARestart() throws Exception {
+        String url;
+        String key;
+        try (Tpay up = Tpay.start(folder, "up")) {
+            url = up.await("Nodes: +(\\S+)\\s");
+            key = up.await("Key: +(\\S+)\\s");
+            AdminClient.Answer answer =
+                    new AdminClient(URI.create(url), key).send("PUT", "/v1/checkouts/order-1?wait=10", ORDER);
+            assertThat(answer.json().path("status").asString()).as(answer.text()).isEqualTo("completed");
+        }
+
+        try (Tpay up = Tpay.start(folder, "up")) {
+            up.await("(is serving)");
+            AdminClient.Answer balance =
+                    new AdminClient(URI.create(url), key).get("/v1/accounts/seller:s-17:payable?currency=USD");
+            assertThat(balance.json().path("balance").asLong(0)).as(balance.text()).isEqualTo(2599 - 260 - 193);
+
+            try (Tpay init = Tpay.start(folder, Map.of(Secrets.ADMIN_KEY_VARIABLE, key), "init", "--url=" + url, "--nodes=3")) {
+                assertThat(init.expectExit(0)).contains("exists already");
+            }
+            try (Tpay second = Tpay.start(folder, "up")) {
+                assertThat(second.expectExit(1)).contains("running already");
+            }
+        }
+    }
+
+    @Test
+    void childrenDieWithAKilledParent() throws Exception {
+        try (Tpay up = Tpay.start(folder, "up")) {
+            up.await("(is serving)");
+            List<ProcessHandle> children = up.process().children().toList();
+            assertThat(children).hasSize(4);
+
+            up.process().destroyForcibly();
+
+            // An orphan stays a zombie until init reaps it, so this looks for its memory, not its id.
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+            while (children.stream().anyMatch(UpIT::hasMemory) && System.nanoTime() < deadlineNanos) {
+                Thread.sleep(50);
+            }
+            assertThat(children).noneMatch(UpIT::hasMemory);
+        }
+    }
+
+    private static boolean hasMemory(ProcessHandle process) {
+        return Proc.residentBytes(process.pid()) > 0;
+    }
+}
