@@ -44,12 +44,17 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--json", paramLabel = "OUT", description = "Also write the report to this file.")
     private @Nullable Path json;
 
-    @Option(names = "--keep", paramLabel = "DIR", description = "Keep data and logs in this new folder. Otherwise they go under TMPDIR or /var/tmp, and are deleted.")
+    @Option(
+            names = "--keep",
+            paramLabel = "DIR",
+            description =
+                    "Keep data and logs in this new folder. Otherwise they go under TMPDIR or /var/tmp, and are deleted.")
     private @Nullable Path keep;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Workload workload = seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+        Workload workload =
+                seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
         Bench bench = new Bench(workload, base, shards.shape(nodes), cpus.pinTools(), keep);
         if (json != null) {
             prepare(json);

@@ -8,14 +8,21 @@ import picocli.CommandLine.Option;
 
 /** Which CPUs the nodes get, and which are left for the gateway and the load generator. */
 final class CpuOptions {
-    @Option(names = "--server-cpus", paramLabel = "CPUS", description = "CPUs such as 0-11, split evenly between the nodes.")
+    @Option(
+            names = "--server-cpus",
+            paramLabel = "CPUS",
+            description = "CPUs such as 0-11, split evenly between the nodes.")
     private @Nullable CpuSet serverCpus;
 
-    @Option(names = "--tool-cpus", paramLabel = "CPUS", description = "CPUs for the gateway and the load generator. Default: all the others.")
+    @Option(
+            names = "--tool-cpus",
+            paramLabel = "CPUS",
+            description = "CPUs for the gateway and the load generator. Default: all the others.")
     private @Nullable CpuSet toolCpus;
 
     /** Moves this process off the nodes' CPUs, and returns those, or null if nothing is to be pinned. */
-    @Nullable CpuSet pinTools() {
+    @Nullable
+    CpuSet pinTools() {
         CpuSet allowed = CpuSet.allowed();
         CpuSet servers = serverCpus;
         CpuSet tools = toolCpus;

@@ -23,15 +23,15 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = workload();
-        System.out.printf(
-                """
+        System.out.printf("""
                 A sale of %d seconds, at up to %d checkouts a second. The gateway declines cards, loses requests and
                 answers, and calls back twice. The busiest node is killed on the way. Afterwards every checkout is
                 checked against the ledger and the gateway's own record.
 
-                """,
-                Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
-        Report report = new Bench(workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep).run().report();
+                """, Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
+        Report report = new Bench(workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep)
+                .run()
+                .report();
         report.print(System.out);
         if (report.passed()) {
             System.out.println("\nThe audit is clean. To call a cluster yourself, run ./tpay up");

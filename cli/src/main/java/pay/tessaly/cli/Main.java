@@ -3,6 +3,9 @@ package pay.tessaly.cli;
 import java.io.IOException;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
+import pay.tessaly.load.LoadCommand;
+import pay.tessaly.load.LoadFailure;
+import pay.tessaly.load.workload.InvalidWorkloadException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -15,7 +18,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         versionProvider = Main.Version.class,
-        subcommands = {UpCommand.class, InitCommand.class})
+        subcommands = {DemoCommand.class, UpCommand.class, InitCommand.class, LoadCommand.class, BenchCommand.class})
 public final class Main {
     private Main() {}
 
@@ -27,10 +30,11 @@ public final class Main {
     }
 
     private static int explain(Exception failure, CommandLine command) throws Exception {
-        if (!(failure instanceof CommandFailure || failure instanceof IOException)) {
-            throw failure;
-        }
-        String cause = failure instanceof CommandFailure ? failure.getMessage() : failure.toString();
+        String cause = switch (failure) {
+            case CommandFailure _, InvalidWorkloadException _, LoadFailure _ -> failure.getMessage();
+            case IOException _ -> failure.toString();
+            default -> throw failure;
+        };
         command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
         return 1;
     }

@@ -76,5 +76,4 @@ final class UpCommand implements Callable<Integer> {
             cluster.crashes().stream().filter(reported::add).forEach(System.err::println);
         }
     }
-
 }

@@ -32,16 +32,21 @@ class UpIT {
             key = up.await("Key: +(\\S+)\\s");
             AdminClient.Answer answer =
                     new AdminClient(URI.create(url), key).send("PUT", "/v1/checkouts/order-1?wait=10", ORDER);
-            assertThat(answer.json().path("status").asString()).as(answer.text()).isEqualTo("completed");
+            assertThat(answer.json().path("status").asString())
+                    .as(answer.text())
+                    .isEqualTo("completed");
         }
 
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
             AdminClient.Answer balance =
                     new AdminClient(URI.create(url), key).get("/v1/accounts/seller:s-17:payable?currency=USD");
-            assertThat(balance.json().path("balance").asLong(0)).as(balance.text()).isEqualTo(2599 - 260 - 193);
+            assertThat(balance.json().path("balance").asLong(0))
+                    .as(balance.text())
+                    .isEqualTo(2599 - 260 - 193);
 
-            try (Tpay init = Tpay.start(folder, Map.of(Secrets.ADMIN_KEY_VARIABLE, key), "init", "--url=" + url, "--nodes=3")) {
+            try (Tpay init =
+                    Tpay.start(folder, Map.of(Secrets.ADMIN_KEY_VARIABLE, key), "init", "--url=" + url, "--nodes=3")) {
                 assertThat(init.expectExit(0)).contains("exists already");
             }
             try (Tpay second = Tpay.start(folder, "up")) {

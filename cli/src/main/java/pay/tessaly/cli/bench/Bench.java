@@ -22,7 +22,12 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One workload on one fresh cluster. {@code keep} is where to leave its data and logs. */
-public record Bench(Workload workload, double base, Shape shape, @Nullable CpuSet nodeCpus, @Nullable Path keep) {
+public record Bench(
+        Workload workload,
+        double base,
+        Shape shape,
+        @Nullable CpuSet nodeCpus,
+        @Nullable Path keep) {
     private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -85,7 +90,12 @@ public record Bench(Workload workload, double base, Shape shape, @Nullable CpuSe
     private Report play(LocalCluster cluster, Secrets secrets, UsageSampler usage, FaultPlayer faults)
             throws InterruptedException {
         LoadRun load = new LoadRun(
-                workload, base, cluster.nodeUrls(), List.of(cluster.gatewayUrl()), secrets.adminKey(), secrets.gatewayKey());
+                workload,
+                base,
+                cluster.nodeUrls(),
+                List.of(cluster.gatewayUrl()),
+                secrets.adminKey(),
+                secrets.gatewayKey());
         try {
             Report report = load.run(firstArrivalNanos -> {
                 RunClock clock = new RunClock(firstArrivalNanos);
@@ -104,7 +114,8 @@ public record Bench(Workload workload, double base, Shape shape, @Nullable CpuSe
 
     private LocalCluster.Spec spec(Path folder, Secrets secrets) {
         // Rounded down, since a node must never believe that a key lasts longer than it does.
-        Duration keyTtl = Duration.ofSeconds((long) workload.gatewayKeyTtlS().orElse((double) USUAL_KEY_TTL.toSeconds()));
+        Duration keyTtl =
+                Duration.ofSeconds((long) workload.gatewayKeyTtlS().orElse((double) USUAL_KEY_TTL.toSeconds()));
         // Relays cost time and CPU, so only a run that needs them gets them.
         boolean relayed = workload.nodeFaults().stream().anyMatch(fault -> fault.kind() == NodeFault.Kind.ISOLATE);
         return new LocalCluster.Spec(folder, shape, Ports.random(shape.nodes()), secrets, nodeCpus, keyTtl, relayed);

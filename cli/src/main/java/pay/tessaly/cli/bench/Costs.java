@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.local.Founding.Shape;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Tools;
-import pay.tessaly.cli.local.CpuSet;
-import java.util.function.ToDoubleFunction;
 import pay.tessaly.load.report.Figure;
 import pay.tessaly.load.report.Report;
 
@@ -49,8 +49,13 @@ record Costs(
         Map<String, Long> disk = diskBytes(usage.nodes().keySet());
         long diskBytes = disk.values().stream().mapToLong(Long::longValue).sum();
         return new Costs(
-fromS, toS, nodes.stream().mapToDouble(cores).sum() * 1e6 / report.figure(Figure.COMPLETED_PER_S),
-nodes.stream().map(cores::applyAsDouble).toList(), cores.applyAsDouble(usage.gateway()), cores.applyAsDouble(usage.load()), CpuSet.allowed().size(),
+                fromS,
+                toS,
+                nodes.stream().mapToDouble(cores).sum() * 1e6 / report.figure(Figure.COMPLETED_PER_S),
+                nodes.stream().map(cores::applyAsDouble).toList(),
+                cores.applyAsDouble(usage.gateway()),
+                cores.applyAsDouble(usage.load()),
+                CpuSet.allowed().size(),
                 peakResidentBytes(nodes, 0, END),
                 IntStream.range(0, (int) Math.ceil(durationS / 60))
                         .mapToObj(minute -> peakResidentBytes(nodes, minute * 60.0, (minute + 1) * 60.0))
@@ -90,14 +95,23 @@ nodes.stream().map(cores::applyAsDouble).toList(), cores.applyAsDouble(usage.gat
     }
 
     private static long peakResidentBytes(Collection<UsageHistory> nodes, double fromSeconds, double toSeconds) {
-        return nodes.stream().mapToLong(node -> node.peakResidentBytes(fromSeconds, toSeconds)).max().orElse(0);
+        return nodes.stream()
+                .mapToLong(node -> node.peakResidentBytes(fromSeconds, toSeconds))
+                .max()
+                .orElse(0);
     }
 
     /** Allocated bytes under each top-level name, summed over the nodes. du counts a hard-linked file once. */
     private static Map<String, Long> diskBytes(Collection<LocalNode> nodes) {
         Map<String, Long> bytes = new TreeMap<>();
         for (LocalNode node : nodes) {
-            for (String line : Tools.run("du", "--all", "--max-depth=1", "--block-size=1", node.data().toString()).split("\n")) {
+            for (String line : Tools.run(
+                            "du",
+                            "--all",
+                            "--max-depth=1",
+                            "--block-size=1",
+                            node.data().toString())
+                    .split("\n")) {
                 String[] sizeAndPath = line.split("\t", 2);
                 Path path = Path.of(sizeAndPath[1]);
                 if (!path.equals(node.data())) {

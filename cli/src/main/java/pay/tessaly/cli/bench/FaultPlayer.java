@@ -40,7 +40,7 @@ final class FaultPlayer implements AutoCloseable {
     }
 
     /** {@code onBegun} hears of each fault once it has hit all its victims. */
- void start(RunClock clock, Consumer<NodeFault> onBegun) {
+    void start(RunClock clock, Consumer<NodeFault> onBegun) {
         SplittableRandom seeded = new SplittableRandom(workload.seed());
         for (NodeFault fault : workload.nodeFaults()) {
             SplittableRandom random = seeded.split();

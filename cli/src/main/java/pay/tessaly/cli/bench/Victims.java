@@ -27,16 +27,20 @@ record Victims(LocalCluster cluster, UsageSampler usage) {
     }
 
     private LocalNode busiest(double nowSeconds) {
-        Comparator<UsageHistory> byRecentCpu =
-                Comparator.comparingDouble(history -> history.cpuSeconds(nowSeconds - BUSIEST_OVER_SECONDS, nowSeconds));
-        return Collections.max(usage.nodes().entrySet(), Map.Entry.comparingByValue(byRecentCpu)).getKey();
+        Comparator<UsageHistory> byRecentCpu = Comparator.comparingDouble(
+                history -> history.cpuSeconds(nowSeconds - BUSIEST_OVER_SECONDS, nowSeconds));
+        return Collections.max(usage.nodes().entrySet(), Map.Entry.comparingByValue(byRecentCpu))
+                .getKey();
     }
 
     private List<LocalNode> minority(RandomGenerator random) throws InterruptedException {
-        List<String> names = new ArrayList<>(cluster.nodes().stream().map(LocalNode::name).toList());
+        List<String> names =
+                new ArrayList<>(cluster.nodes().stream().map(LocalNode::name).toList());
         Collections.shuffle(names, random);
         Set<String> chosen = Minority.choose(names, placement());
-        return cluster.nodes().stream().filter(node -> chosen.contains(node.name())).toList();
+        return cluster.nodes().stream()
+                .filter(node -> chosen.contains(node.name()))
+                .toList();
     }
 
     private List<List<String>> placement() throws InterruptedException {

@@ -15,26 +15,31 @@ public record LocalNode(Child process, URI url, Path data) {
     public Path copyDisk() throws IOException {
         Path copy =
                 Files.createTempDirectory(data.getParent(), name() + "-copy-").resolve("data");
-synchronized (process) {
-        process.pause();
-        try {
-            Folders.copy(data, copy);
-        } finally {
-            process.resume();
-        }}
+        synchronized (process) {
+            process.pause();
+            try {
+                Folders.copy(data, copy);
+            } finally {
+                process.resume();
+            }
+        }
         return copy;
     }
 
     /** The node must be dead. */
     public void wipeDisk() throws IOException {
-synchronized (process) { Folders.delete(data);
-        Files.createDirectory(data); }
+        synchronized (process) {
+            Folders.delete(data);
+            Files.createDirectory(data);
+        }
     }
 
     /** The node must be dead. */
     public void restoreDisk(Path copy) throws IOException {
-synchronized (process) { Folders.delete(data);
-        Files.move(copy, data); }
+        synchronized (process) {
+            Folders.delete(data);
+            Files.move(copy, data);
+        }
         Files.delete(copy.getParent());
     }
 }
