@@ -1,0 +1,47 @@
+package pay.tessaly.gateway;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import pay.tessaly.gateway.rules.SimulatedGateway;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.HttpServer;
+
+/** The simulated gateway on a port. */
+public final class GatewayServer implements AutoCloseable {
+    /** Enough that threads rarely meet, and that no rehash at 120 million keys takes more than milliseconds. */
+    private static final int STRIPES = 1024;
+
+    private final EventLoopGroup loops;
+    private final HttpServer server;
+
+    public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
+        // Ids don't follow the seed: several processes, and one that was restarted, must never issue the same id.
+        var gateway = new SimulatedGateway(key, webhookSecret, new SecureRandom().nextLong(), STRIPES);
+        WallClock clock = WallClock.start();
+        gateway.schedule(schedule, clock.nowUs());
+        loops = EventLoops.create("gateway", threads);
+        try {
+            server = HttpServer.start(loops, address, null, loop -> gateway.handler(new LoopSurroundings(loop, clock)));
+        } catch (UncheckedIOException e) {
+            stopLoops();
+            throw e;
+        }
+    }
+
+    public int port() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        stopLoops();
+    }
+
+    private void stopLoops() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

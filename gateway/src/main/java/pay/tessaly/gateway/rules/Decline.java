@@ -1,0 +1,19 @@
+package pay.tessaly.gateway.rules;
+
+import pay.tessaly.gateway.OperationStatus;
+
+/** Why an operation is declined. It is fixed on arrival, and shown once the operation is decided. */
+enum Decline {
+    NONE,
+    ISSUER_DECLINED,
+    AUTHORIZATION_DECLINED,
+    AUTHORIZATION_VOIDED,
+    EXCEEDS_AUTHORIZATION,
+    TOO_MANY_CAPTURES,
+    CAPTURE_NOT_SUCCEEDED,
+    EXCEEDS_CAPTURE;
+
+    OperationStatus outcome() {
+        return this == NONE ? OperationStatus.SUCCEEDED : OperationStatus.DECLINED;
+    }
+}

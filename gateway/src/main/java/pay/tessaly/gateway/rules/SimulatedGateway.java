@@ -1,0 +1,137 @@
+package pay.tessaly.gateway.rules;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
+import pay.tessaly.gateway.DumpPage;
+import pay.tessaly.gateway.GatewayStats;
+import pay.tessaly.gateway.OperationRecord;
+import pay.tessaly.gateway.Schedule;
+import pay.tessaly.gateway.Weather;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/**
+ * A card gateway in memory. Each thread that serves it takes a {@link #handler} of its own. With one thread, the same
+ * salt, seed and calls give the same answers.
+ */
+public final class SimulatedGateway {
+    static final Response UNAUTHORIZED =
+            new Refusal(401, "unauthorized", "Authorization must be Bearer and the gateway key").response();
+
+    private static final String SECRET_PREFIX = "whsec_";
+    private static final int DUMP_PAGE_OPERATIONS = 10_000;
+    private static final Response HEALTHY = new Response(200, Headers.JSON, "{}".getBytes(UTF_8));
+
+    final Book book;
+    final TextIndex keys;
+    final Counters counters = new Counters();
+
+    private final byte[] authorization;
+    private final SecretKeySpec webhookSecret;
+    private final TokenBucket capacity = new TokenBucket();
+    private volatile Conditions conditions = Conditions.INITIAL;
+    private volatile boolean checksKeys = true;
+    private int lanes;
+
+    /**
+     * It starts with {@link Weather#INSTANT}, seed 0, keys kept for 24 hours and no nodes to call back.
+     *
+     * @param salt makes its operation ids differ from those of any other gateway
+     * @param stripes how many locks its tables have: 1 for a single thread, hundreds for a large run
+     */
+    public SimulatedGateway(String key, String webhookSecret, long salt, int stripes) {
+        this.authorization = ("Bearer " + key).getBytes(UTF_8);
+        this.webhookSecret = parseSecret(webhookSecret);
+        this.book = new Book(salt, stripes);
+        this.keys = new TextIndex(stripes);
+    }
+
+    /** Serves the payment protocol, the control API and {@code /healthz}, on the thread of these surroundings. */
+    public synchronized Handler handler(Surroundings surroundings) {
+        var lane = new Lane(this, surroundings, new Dice(conditions.seed(), lanes++));
+        var callbacks = new Callbacks(lane, webhookSecret);
+        var payments = new PaymentApi(lane, callbacks);
+        var control = new ControlApi(lane, callbacks);
+        return (request, respond) -> {
+            lane.dice().follow(conditions.seed());
+            if (request.target().startsWith("/sim/")) {
+                respond.accept(control.answer(request));
+            } else if (request.target().equals("/healthz")) {
+                respond.accept(HEALTHY);
+            } else {
+                payments.handle(request, respond);
+            }
+        };
+    }
+
+    public synchronized void schedule(Schedule schedule, long nowUs) {
+        conditions = conditions.with(schedule, nowUs);
+    }
+
+    /** With the check off, every call runs as new, whatever its idempotency key. */
+    public void checkKeys(boolean enabled) {
+        checksKeys = enabled;
+    }
+
+    public GatewayStats stats() {
+        return counters.snapshot(book.log.realCount());
+    }
+
+    /** The next operations in the order of creation, after a page's {@code next}, or from the start for 0. */
+    public DumpPage dump(long cursor) {
+        int last = (int) cursor;
+        if (cursorAt(last) != cursor) {
+            throw new IllegalArgumentException("the cursor is not from this gateway");
+        }
+        List<OperationRecord> records = new ArrayList<>();
+        List<Operation> found;
+        do {
+            found = book.log.after(last, DUMP_PAGE_OPERATIONS);
+            for (Operation operation : found) {
+                last = operation.handle();
+                if (operation.isReal()) {
+                    records.add(book.describe(operation));
+                }
+            }
+        } while (records.isEmpty() && !found.isEmpty());
+        return new DumpPage(records, cursorAt(last));
+    }
+
+    /** A cursor carries a check, since any number but a real handle would be read as an operation. */
+    private long cursorAt(int handle) {
+        long check = HashCommon.murmurHash3(book.ids.salt() ^ handle) >>> 40;
+        return handle == 0 ? 0 : check << Integer.SIZE | Integer.toUnsignedLong(handle);
+    }
+
+    Conditions conditions() {
+        return conditions;
+    }
+
+    boolean checksKeys() {
+        return checksKeys;
+    }
+
+    boolean accepts(Request request) {
+        String given = request.headers().get("authorization");
+        return given != null && MessageDigest.isEqual(given.getBytes(UTF_8), authorization);
+    }
+
+    boolean hasCapacity(Weather weather, long nowUs) {
+        return weather.capacityX() == null || capacity.take(nowUs, weather.capacityX() * conditions.callsPerS());
+    }
+
+    private static SecretKeySpec parseSecret(String secret) {
+        if (!secret.matches(SECRET_PREFIX + "[A-Za-z0-9+/]{2,}={0,2}")) {
+            throw new IllegalArgumentException("The webhook secret must be whsec_ followed by Base64");
+        }
+        return new SecretKeySpec(Base64.getDecoder().decode(secret.substring(SECRET_PREFIX.length())), "HmacSHA256");
+    }
+}

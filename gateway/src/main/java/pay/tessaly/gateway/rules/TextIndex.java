@@ -1,0 +1,50 @@
+package pay.tessaly.gateway.rules;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Maps texts to handles, keeping only a 64-bit hash of each. Another hash picks the stripe, so that with 256 stripes
+ * about one run of 120 million keys in a million has a collision. Stripes also keep each rehash short.
+ */
+final class TextIndex {
+    private final Long2IntOpenHashMap[] stripes;
+
+    TextIndex(int stripeCount) {
+        stripes = new Long2IntOpenHashMap[stripeCount];
+        Arrays.setAll(stripes, _ -> new Long2IntOpenHashMap());
+    }
+
+    /** The text's handle, or 0. */
+    int get(String text) {
+        Long2IntOpenHashMap stripe = stripe(text);
+        synchronized (stripe) {
+            return stripe.isEmpty() ? 0 : stripe.get(hash(text));
+        }
+    }
+
+    /** Replaces the text's handle, which is 0 if it has none, in one step. Returns the new one. */
+    int update(String text, IntUnaryOperator change) {
+        long hash = hash(text);
+        Long2IntOpenHashMap stripe = stripe(text);
+        synchronized (stripe) {
+            int handle = change.applyAsInt(stripe.get(hash));
+            stripe.put(hash, handle);
+            return handle;
+        }
+    }
+
+    private Long2IntOpenHashMap stripe(String text) {
+        return stripes[Math.floorMod(HashCommon.mix(text.hashCode()), stripes.length)];
+    }
+
+    private static long hash(String text) {
+        long hash = text.length();
+        for (int i = 0; i < text.length(); i++) {
+            hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
+        }
+        return hash;
+    }
+}

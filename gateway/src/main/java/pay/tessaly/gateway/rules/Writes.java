@@ -1,0 +1,129 @@
+package pay.tessaly.gateway.rules;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gateway.OperationStatus;
+import pay.tessaly.gateway.OperationType;
+import pay.tessaly.gateway.Weather;
+import pay.tessaly.gateway.rules.Operation.Draft;
+import pay.tessaly.gateway.rules.Operation.Mark;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Runs the calls that make operations: the key check, the effect, and what follows from it. */
+final class Writes {
+    private static final int KEY_CHARS_MAX = 128;
+    private static final Response KEY_REUSED =
+            new Refusal(422, "key_reused", "the idempotency key was used with another request").response();
+    private static final Response RUNNING =
+            new Refusal(409, "key_in_use", "the first request with this key is still running").response();
+
+    private final Lane lane;
+    private final Book book;
+    private final Callbacks callbacks;
+    private final OperationJson json;
+    /** Whether the key check just made an operation. It can only return the handle. */
+    private boolean created;
+
+    Writes(Lane lane, Callbacks callbacks) {
+        this.lane = lane;
+        this.book = lane.gateway().book;
+        this.callbacks = callbacks;
+        this.json = new OperationJson(book);
+    }
+
+    Work begin(OperationType type, Request request, Weather weather, Fault fault, long latencyUs) {
+        String key = request.headers().get("idempotency-key");
+        if (key == null || key.isEmpty() || key.length() > KEY_CHARS_MAX) {
+            throw Refusal.badRequest("Idempotency-Key must have 1 to " + KEY_CHARS_MAX + " characters");
+        }
+        Order order = Order.parse(type, request.body());
+        var draft = new Draft(order, order.labels().encode(), parent(order), fault != Fault.ERROR_BEFORE, lane.nowUs());
+        created = false;
+        Operation operation = book.log.get(lane.gateway()
+                .keys
+                .update(key, known -> remembers(known, draft.createdUs()) ? known : create(draft, weather)));
+        String reference = order.labels().reference();
+        if (created) {
+            return firstCall(operation, reference, weather, fault, latencyUs);
+        } else if (!operation.matches(draft)) {
+            return new Work(reference, () -> KEY_REUSED);
+        } else if (!book.has(operation, Mark.ANSWERED)) {
+            return new Work(reference, () -> RUNNING);
+        }
+        // A 500 belongs to the key, so a replay gets one only if the first call did.
+        return new Work(reference, () -> book.has(operation, Mark.FAILED) ? Work.FAILURE : json.answer(operation));
+    }
+
+    private boolean remembers(int known, long nowUs) {
+        return known != 0
+                && lane.gateway().checksKeys()
+                && nowUs - book.log.get(known).createdUs()
+                        < lane.gateway().conditions().keyTtlUs();
+    }
+
+    private @Nullable Operation parent(Order order) {
+        if (order.parentId().isEmpty()) {
+            return null;
+        }
+        boolean ofCapture = order.type() == OperationType.REFUND;
+        return book.require(order.parentId(), ofCapture ? OperationType.CAPTURE : OperationType.AUTHORIZATION);
+    }
+
+    private int create(Draft draft, Weather weather) {
+        created = true;
+        if (!draft.real()) {
+            return book.log
+                    .append(draft, Decline.NONE, OperationStatus.DECLINED)
+                    .handle();
+        }
+        OperationType type = draft.order().type();
+        boolean pending = type != OperationType.AUTHORIZATION
+                && (lane.dice().chance(weather.async()) || (draft.parent() != null && isSlow(type, draft.parent())));
+        return book.create(draft, lane.dice().issuerDeclines(type, weather), pending)
+                .handle();
+    }
+
+    private Work firstCall(Operation operation, String reference, Weather weather, Fault fault, long latencyUs) {
+        Magic magic = operation.type() == OperationType.AUTHORIZATION ? operation.magic() : Magic.NONE;
+        boolean failed = fault.answers500() || magic == Magic.ERROR;
+        boolean pending = book.status(operation) == OperationStatus.PENDING;
+        if (magic == Magic.ERROR || magic == Magic.TIMEOUT) {
+            book.noteFault(reference);
+        }
+        if (operation.isReal()
+                && !pending
+                && magic != Magic.TIMEOUT
+                && (failed || fault != Fault.NONE || lane.dice().chance(weather.echoCallback()))) {
+            // Half of these overtake the answer.
+            lane.surroundings()
+                    .schedule(lane.dice().below(2 * latencyUs), () -> callbacks.announce(operation, reference, false));
+        }
+        return new Work(reference, () -> {
+            book.endFirstCall(operation, failed, lane.nowUs());
+            if (pending) {
+                decideLater(operation, reference);
+            }
+            if (magic == Magic.TIMEOUT) {
+                return null;
+            }
+            return failed ? Work.FAILURE : json.answer(operation);
+        });
+    }
+
+    private void decideLater(Operation pending, String reference) {
+        Counters counters = lane.gateway().counters;
+        counters.begun.increment();
+        long delayUs = isSlow(pending.type(), pending)
+                ? Magic.SLOW_CAPTURE_US
+                : lane.dice().latencyUs(lane.weather());
+        lane.surroundings().schedule(delayUs, () -> {
+            book.decide(pending, lane.nowUs());
+            counters.ended.increment();
+            callbacks.announce(pending, reference, true);
+        });
+    }
+
+    private static boolean isSlow(OperationType type, Operation ofFamily) {
+        return type == OperationType.CAPTURE && ofFamily.magic() == Magic.SLOW_CAPTURE;
+    }
+}
