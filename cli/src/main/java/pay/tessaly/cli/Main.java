@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import java.io.IOException;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
+import pay.tessaly.gateway.GatewayCommand;
 import pay.tessaly.load.LoadCommand;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -18,7 +19,14 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         versionProvider = Main.Version.class,
-        subcommands = {DemoCommand.class, UpCommand.class, InitCommand.class, LoadCommand.class, BenchCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            InitCommand.class,
+            LoadCommand.class,
+            BenchCommand.class,
+            GatewayCommand.class
+        })
 public final class Main {
     private Main() {}
 
