@@ -72,8 +72,8 @@ public final class Founding {
         retry(() -> node.get("/readyz"));
     }
 
-    void awaitListening(AdminClient server) throws InterruptedException {
-        retry(() -> server.get("/healthz"));
+    void awaitGateway(AdminClient simulator) throws InterruptedException {
+        retry(() -> simulator.get("/sim/stats"));
     }
 
     private Answer retry(Call call) throws InterruptedException {

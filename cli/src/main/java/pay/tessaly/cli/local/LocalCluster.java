@@ -71,7 +71,7 @@ public final class LocalCluster implements Closeable {
         for (LocalNode node : nodes) {
             founding.awaitReady(admin(node));
         }
-        founding.awaitListening(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
+        founding.awaitGateway(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
     }
 
     public List<LocalNode> nodes() {
