@@ -5,12 +5,17 @@ import java.util.Map;
 import pay.tessaly.load.history.Totals;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Small steps of reading the nodes' answers. Each throws a {@link RuntimeException} on a wrong shape. */
 final class Json {
-    static final JsonMapper MAPPER = new JsonMapper();
+    /** The default pool of buffers is one queue, on which all lanes would contend. */
+    static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build());
 
     private Json() {}
 
