@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 import pay.tessaly.http.Headers;
 
-/** The cluster as a load balancer sees it: a node that fails a request or a probe is skipped for a second. */
+/** The cluster as a load balancer sees it: a node that fails a probe or leaves a request unanswered is skipped for a second. */
 public final class Nodes {
     public static final int NONE = -1;
 
