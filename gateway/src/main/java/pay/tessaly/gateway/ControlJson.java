@@ -3,6 +3,8 @@ package pay.tessaly.gateway;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -10,7 +12,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** How the control API writes its records: names in snake case, missing numbers as 0, unknown fields refused. */
 public final class ControlJson {
-    public static final JsonMapper MAPPER = JsonMapper.builder()
+    /** Jackson's standard pool is one queue that all event loops contend for. */
+    private static final JsonFactory BUFFERS_PER_THREAD = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
+
+    public static final JsonMapper MAPPER = JsonMapper.builder(BUFFERS_PER_THREAD)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A page of the gateway's true record, and its binary form.
  *
- * @param next the cursor to ask with next; an empty page is the end for now
+ * @param more whether another page follows
  */
-public record DumpPage(List<OperationRecord> operations, long next) {
+public record DumpPage(List<OperationRecord> operations, boolean more) {
     private static final int VERSION = 1;
     private static final OperationType[] TYPES = OperationType.values();
     private static final OperationStatus[] STATUSES = OperationStatus.values();
 
     public byte[] encode() {
-        ByteBuf output = Unpooled.buffer(128 * operations.size());
-        output.writeByte(VERSION).writeLong(next);
+        ByteBuf output = Unpooled.buffer(1 + 160 * operations.size());
+        output.writeByte(VERSION).writeBoolean(more);
         for (OperationRecord each : operations) {
             writeText(output, each.id());
             output.writeByte(each.type().ordinal())
@@ -51,7 +51,7 @@ public record DumpPage(List<OperationRecord> operations, long next) {
         if (version != VERSION) {
             throw new IllegalArgumentException("The gateway's dump has version " + version + "; expected " + VERSION);
         }
-        long next = input.readLong();
+        boolean more = input.readBoolean();
         List<OperationRecord> operations = new ArrayList<>();
         while (input.isReadable()) {
             operations.add(new OperationRecord(
@@ -71,7 +71,7 @@ public record DumpPage(List<OperationRecord> operations, long next) {
                     input.readLong(),
                     input.readBoolean()));
         }
-        return new DumpPage(operations, next);
+        return new DumpPage(operations, more);
     }
 
     private static void writeText(ByteBuf output, @Nullable String text) {

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** A blocking client of one simulated gateway's control API. Failures are {@link UncheckedIOException}s. */
 public final class GatewayControl implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /** Each is a connection, so that all the gateway's threads write pages at once. */
+    private static final int PAGES_AHEAD = 16;
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -51,17 +54,26 @@ public final class GatewayControl implements AutoCloseable {
         return read(send("GET", "/sim/breaks", null), FeedBreak.Report.class);
     }
 
-    /** Streams every operation in the order of creation, so parents come before their children. */
+    /**
+     * Streams every operation in the order of creation, so parents come before their children. It is whole only if no
+     * operation is made meanwhile.
+     */
     public void dump(Consumer<OperationRecord> each) {
-        CompletableFuture<HttpResponse<byte[]>> coming = send("GET", "/sim/operations?after=0", null);
-        while (true) {
-            DumpPage page = DumpPage.decode(await(coming));
-            if (page.operations().isEmpty()) {
-                return;
+        var coming = new ArrayDeque<CompletableFuture<DumpPage>>();
+        int nextPage = 0;
+        DumpPage page;
+        do {
+            while (coming.size() < PAGES_AHEAD) {
+                var call = send("GET", "/sim/operations?page=" + nextPage++, null);
+                coming.add(call.handleAsync((_, _) -> DumpPage.decode(await(call))));
             }
-            coming = send("GET", "/sim/operations?after=" + page.next(), null);
+            try {
+                page = coming.removeFirst().join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            }
             page.operations().forEach(each);
-        }
+        } while (page.more());
     }
 
     @Override

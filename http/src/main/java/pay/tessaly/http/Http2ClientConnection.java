@@ -125,11 +125,11 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
 
     @Override
     void onData(Exchange exchange, ByteBuf data, boolean endStream) {
-        if (exchange.incoming.length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
+        if (exchange.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
             cancel(exchange);
             return;
         }
-        exchange.incoming.append(data);
+        exchange.incoming().append(data);
         if (endStream) {
             complete(exchange);
         }
@@ -143,7 +143,7 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
         exchange.call.finish(
                 exchange.status < 200
                         ? Response.NO_ANSWER
-                        : new Response(exchange.status, exchange.headers, exchange.incoming.take()));
+                        : new Response(exchange.status, exchange.headers, exchange.takeIncoming()));
     }
 
     private void cancel(Exchange exchange) {

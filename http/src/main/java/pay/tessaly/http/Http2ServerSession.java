@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -22,9 +23,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
     final class Exchange extends Http2Stream implements Consumer<Response> {
         final long begunAtMs = connection.markActive();
-        final String method;
-        final String target;
-        /** Dropped once the request is whole or refused, since its answer may be held for long. */
+        final boolean bodiless;
+        String target;
+        /** Dropped, with the target, once the request is whole or refused, since its answer may be held for long. */
         @Nullable
         Http2Headers headers;
 
@@ -34,7 +35,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
         Exchange(int id, Http2Headers headers) {
             super(id);
-            this.method = Objects.toString(headers.method(), "");
+            this.bodiless = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
             this.target = Objects.toString(headers.path(), "");
             this.headers = headers;
         }
@@ -56,7 +57,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
                     ":status",
                     HttpResponseStatus.valueOf(response.status()).codeAsText().toString());
             response.headers().forEach(headerBlock);
-            send(this, method.equals("HEAD") ? BodyBuffer.EMPTY : response.body());
+            send(this, bodiless ? BodyBuffer.EMPTY : response.body());
             if (unsentBytes() > 0) {
                 hold(outgoing.length);
             }
@@ -96,7 +97,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         exchange.hold(headerBytes);
         if (headerBytes > ServerLimits.HEADER_BYTES_MAX) {
             exchange.accept(Refusals.HEADERS_TOO_LARGE);
-        } else if (exchange.method.isEmpty() || exchange.target.isEmpty()) {
+        } else if (headers.method() == null || exchange.target.isEmpty()) {
             exchange.accept(Refusals.MALFORMED);
         }
         if (endStream) {
@@ -109,11 +110,11 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     void onData(Exchange exchange, ByteBuf data, boolean endStream) {
         if (exchange.headers != null) {
             int limit = connection.bodyLimit(exchange.target);
-            if (exchange.incoming.length() + data.readableBytes() > limit) {
+            if (exchange.incoming().length() + data.readableBytes() > limit) {
                 exchange.accept(Refusals.bodyTooLarge(limit));
             } else {
                 exchange.hold(data.readableBytes());
-                exchange.incoming.append(data);
+                exchange.incoming().append(data);
             }
         }
         if (endStream) {
@@ -136,12 +137,14 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         }
         exchange.headers = null;
         exchange.hold(-exchange.bufferedBytes);
-        byte[] body = exchange.incoming.take();
+        byte[] body = exchange.takeIncoming();
         CharSequence declared = headers.get(HttpHeaderNames.CONTENT_LENGTH);
         if (declared != null && !AsciiString.contentEquals(declared, Integer.toString(body.length))) {
             exchange.accept(Refusals.MALFORMED);
         } else {
-            var request = new Request(exchange.method, exchange.target, new Http2HeadersView(headers), body);
+            var request =
+                    new Request(headers.method().toString(), exchange.target, new Http2HeadersView(headers), body);
+            exchange.target = "";
             connection.dispatch(request, exchange);
         }
     }

@@ -29,6 +29,7 @@ public final class HttpClient implements AutoCloseable {
     private static final int WAITING_MAX = 131_072;
     private static final long SWEEP_MS = 50;
     private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LOG_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final EventLoop loop;
     private final Dialer dialer;
@@ -40,6 +41,7 @@ public final class HttpClient implements AutoCloseable {
     private int dialing;
     private int lastUsed;
     private long redialAtNs = System.nanoTime();
+    private long logAtNs = redialAtNs;
     private boolean unreachable;
     private boolean sweepScheduled;
     private boolean closed;
@@ -181,11 +183,13 @@ public final class HttpClient implements AutoCloseable {
     }
 
     private void onUnreachable(String cause) {
-        if (!unreachable) {
+        long nowNs = System.nanoTime();
+        if (nowNs >= logAtNs) {
+            logAtNs = nowNs + LOG_EVERY_NS;
             LOG.info("Can't reach {}: {}", dialer.origin().authority(), cause);
         }
         unreachable = true;
-        redialAtNs = System.nanoTime() + REDIAL_AFTER_NS;
+        redialAtNs = nowNs + REDIAL_AFTER_NS;
         if (pool.isEmpty() && dialing == 0) {
             failWaiting();
         }

@@ -61,7 +61,7 @@ final class Callbacks {
     }
 
     private void send(Event event, int attempt) {
-        lane.whenAudible(event.reference, () -> {
+        lane.whenAudible(event::reference, () -> {
             List<URI> nodes = lane.gateway().conditions().callbacks();
             if (!nodes.isEmpty()) {
                 lane.gateway().counters.callbacks.increment();

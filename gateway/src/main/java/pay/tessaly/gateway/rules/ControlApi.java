@@ -96,8 +96,8 @@ final class ControlApi {
     }
 
     private Response dump(Query query) {
-        long after = query.number("after", 0, 0, Long.MAX_VALUE);
-        return new Response(200, BINARY, gateway.dump(after).encode());
+        int page = (int) query.number("page", 0, 0, Integer.MAX_VALUE - 1);
+        return new Response(200, BINARY, gateway.dump(page).encode());
     }
 
     private Response plant(Breaks breaks) {

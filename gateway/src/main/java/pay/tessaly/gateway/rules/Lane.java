@@ -1,5 +1,6 @@
 package pay.tessaly.gateway.rules;
 
+import java.util.function.Supplier;
 import pay.tessaly.gateway.Weather;
 
 /** One thread's view of the gateway: the shared state, with that thread's clock and draws. */
@@ -16,9 +17,9 @@ record Lane(SimulatedGateway gateway, Surroundings surroundings, Dice dice) {
     }
 
     /** Runs the task, which sends something about a reference, now or when the silence ends. */
-    void whenAudible(String reference, Runnable task) {
+    void whenAudible(Supplier<String> reference, Runnable task) {
         if (weather().silent()) {
-            gateway.book.noteFault(reference);
+            gateway.book.noteFault(reference.get());
             long waitUs = Math.min(SILENCE_RECHECK_US, gateway.conditions().untilChangeUs(nowUs()));
             surroundings.schedule(waitUs, () -> whenAudible(reference, task));
         } else {

@@ -60,21 +60,21 @@ record Operation(int handle, ByteBuffer chunk, int at) {
      */
     record Draft(Order order, byte[] labels, @Nullable Operation parent, boolean real, long createdUs) {}
 
-    void initialize(Draft draft, Decline decline, OperationStatus status) {
+    static void initialize(ByteBuffer blank, Draft draft, Decline decline, OperationStatus status) {
         Order order = draft.order();
         Operation parent = draft.parent();
-        chunk.putLong(at + AMOUNT, order.amount())
-                .putLong(at + CREATED, draft.createdUs())
-                .putInt(at + PARENT, parent == null ? 0 : parent.handle)
-                .putInt(at + PAYMENT_METHOD_HASH, order.paymentMethod().hashCode())
-                .put(at + CURRENCY, (parent == null ? order.currency() : parent.currency()).getBytes(US_ASCII))
-                .put(at + TYPE, (byte) order.type().ordinal())
-                .put(at + STATUS, (byte) status.ordinal())
-                .put(at + DECLINE, (byte) decline.ordinal())
-                .put(at + MAGIC, (byte) (parent == null ? Magic.of(order.paymentMethod()) : parent.magic()).ordinal())
-                .put(at + REAL, (byte) (draft.real() ? 1 : 0))
-                .putChar(at + LABEL_BYTES, (char) draft.labels().length)
-                .put(at + HEAD_BYTES, draft.labels());
+        blank.putLong(AMOUNT, order.amount())
+                .putLong(CREATED, draft.createdUs())
+                .putInt(PARENT, parent == null ? 0 : parent.handle)
+                .putInt(PAYMENT_METHOD_HASH, order.paymentMethod().hashCode())
+                .put(CURRENCY, (parent == null ? order.currency() : parent.currency()).getBytes(US_ASCII))
+                .put(TYPE, (byte) order.type().ordinal())
+                .put(STATUS, (byte) status.ordinal())
+                .put(DECLINE, (byte) decline.ordinal())
+                .put(MAGIC, (byte) (parent == null ? Magic.of(order.paymentMethod()) : parent.magic()).ordinal())
+                .put(REAL, (byte) (draft.real() ? 1 : 0))
+                .putChar(LABEL_BYTES, (char) draft.labels().length)
+                .put(HEAD_BYTES, draft.labels());
     }
 
     /** Whether it was made from the same request. */

@@ -24,42 +24,45 @@ final class OperationLog {
 
     private int current;
     private int usedBytes;
-    private int last;
     private long realCount;
 
-    synchronized Operation append(Operation.Draft draft, Decline decline, OperationStatus status) {
-        int bytes = sizeOf(draft.labels().length);
-        if (usedBytes + bytes > chunks[current].capacity()) {
-            addChunk(bytes);
+    /** The bytes are prepared first, so that the one lock which all threads share covers only a copy. */
+    Operation append(Operation.Draft draft, Decline decline, OperationStatus status) {
+        byte[] bytes = new byte[sizeOf(draft.labels().length)];
+        Operation.initialize(ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()), draft, decline, status);
+        return get(append(bytes, draft.real()));
+    }
+
+    private synchronized int append(byte[] bytes, boolean real) {
+        if (usedBytes + bytes.length > chunks[current].capacity()) {
+            addChunk(bytes.length);
         }
-        last = current << OFFSET_BITS | usedBytes / UNIT_BYTES;
-        usedBytes += bytes;
-        realCount += draft.real() ? 1 : 0;
-        Operation operation = get(last);
-        operation.initialize(draft, decline, status);
-        return operation;
+        chunks[current].put(usedBytes, bytes);
+        int handle = current << OFFSET_BITS | usedBytes / UNIT_BYTES;
+        usedBytes += bytes.length;
+        realCount += real ? 1 : 0;
+        return handle;
     }
 
     Operation get(int handle) {
         return new Operation(handle, chunks[handle >>> OFFSET_BITS], (handle & ((1 << OFFSET_BITS) - 1)) * UNIT_BYTES);
     }
 
-    /** The operations that follow a handle, or the first ones for 0, placeholders included. */
-    List<Operation> after(int handle, int limit) {
-        int end;
-        int endChunk;
+    /** Pages are chunks, so that readers can ask for several at once. The last one is still filling. */
+    synchronized int pages() {
+        return current;
+    }
+
+    /** A page's operations, placeholders included. */
+    List<Operation> page(int page) {
+        int chunk = page + 1;
+        int endBytes;
         synchronized (this) {
-            end = last;
-            endChunk = current;
+            endBytes = chunk < current ? chunks[chunk].limit() : chunk == current ? usedBytes : 0;
         }
         List<Operation> found = new ArrayList<>();
-        while (found.size() < limit && Integer.compareUnsigned(handle, end) < 0) {
-            int chunk = handle >>> OFFSET_BITS;
-            Operation previous = get(handle);
-            int next = handle == 0 ? 0 : previous.at() + sizeOf(previous.labelBytes());
-            boolean chunkEnded = chunk < endChunk && next >= previous.chunk().limit();
-            handle = chunkEnded ? (chunk + 1) << OFFSET_BITS : chunk << OFFSET_BITS | next / UNIT_BYTES;
-            found.add(get(handle));
+        for (int at = 0; at < endBytes; at += sizeOf(found.getLast().labelBytes())) {
+            found.add(get(chunk << OFFSET_BITS | at / UNIT_BYTES));
         }
         return found;
     }

@@ -69,12 +69,12 @@ final class PaymentApi implements Handler {
             book.noteFault(work.reference());
         }
         lane.surroundings().schedule(latencyUs, () -> {
-            Response response = work.finish().get();
+            Response response = work.finish();
             counters.ended.increment();
             if (response == null || fault == Fault.DROP_RESPONSE) {
                 counters.answered(kind, Counters.NO_ANSWER);
             } else {
-                lane.whenAudible(work.reference(), () -> answer(kind, response, respond));
+                lane.whenAudible(work::reference, () -> answer(kind, response, respond));
             }
         });
     }
@@ -86,9 +86,9 @@ final class PaymentApi implements Handler {
                 return writes.begin(type, request, weather, fault, latencyUs);
             }
             Work read = read(kind, request);
-            return fault.answers500() ? new Work(read.reference(), () -> Work.FAILURE) : read;
+            return fault.answers500() ? new Work.Answer(read.reference(), () -> Work.FAILURE) : read;
         } catch (Refusal refusal) {
-            return new Work("", refusal::response);
+            return new Work.Answer("", refusal::response);
         }
     }
 
@@ -99,15 +99,15 @@ final class PaymentApi implements Handler {
             if (operation == null) {
                 throw Refusal.notFound("there is no such operation");
             }
-            return new Work(operation.labels().reference(), () -> json.read(operation));
+            return new Work.Answer(operation.labels().reference(), () -> json.read(operation));
         } else if (kind == CallKind.SEARCH) {
             String reference = Query.of(request).text("reference");
-            return new Work(reference, () -> json.list(book.search(reference, lane.nowUs())));
+            return new Work.Answer(reference, () -> json.list(book.search(reference, lane.nowUs())));
         } else if (kind == CallKind.SETTLEMENTS) {
             Query query = Query.of(request);
             long after = query.number("after", 0, 0, Long.MAX_VALUE);
             int limit = (int) query.number("limit", 1000, 1, SETTLEMENT_ROWS_MAX);
-            return new Work("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
+            return new Work.Answer("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
         }
         throw Refusal.notFound("there is no such call");
     }

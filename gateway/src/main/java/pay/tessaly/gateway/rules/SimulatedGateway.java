@@ -2,15 +2,11 @@ package pay.tessaly.gateway.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import javax.crypto.spec.SecretKeySpec;
 import pay.tessaly.gateway.DumpPage;
 import pay.tessaly.gateway.GatewayStats;
-import pay.tessaly.gateway.OperationRecord;
 import pay.tessaly.gateway.Schedule;
 import pay.tessaly.gateway.Weather;
 import pay.tessaly.http.Handler;
@@ -27,7 +23,6 @@ public final class SimulatedGateway {
             new Refusal(401, "unauthorized", "Authorization must be Bearer and the gateway key").response();
 
     private static final String SECRET_PREFIX = "whsec_";
-    private static final int DUMP_PAGE_OPERATIONS = 10_000;
     private static final Response HEALTHY = new Response(200, Headers.JSON, "{}".getBytes(UTF_8));
 
     final Book book;
@@ -85,30 +80,15 @@ public final class SimulatedGateway {
         return counters.snapshot(book.log.realCount());
     }
 
-    /** The next operations in the order of creation, after a page's {@code next}, or from the start for 0. */
-    public DumpPage dump(long cursor) {
-        int last = (int) cursor;
-        if (cursorAt(last) != cursor) {
-            throw new IllegalArgumentException("the cursor is not from this gateway");
-        }
-        List<OperationRecord> records = new ArrayList<>();
-        List<Operation> found;
-        do {
-            found = book.log.after(last, DUMP_PAGE_OPERATIONS);
-            for (Operation operation : found) {
-                last = operation.handle();
-                if (operation.isReal()) {
-                    records.add(book.describe(operation));
-                }
-            }
-        } while (records.isEmpty() && !found.isEmpty());
-        return new DumpPage(records, cursorAt(last));
-    }
-
-    /** A cursor carries a check, since any number but a real handle would be read as an operation. */
-    private long cursorAt(int handle) {
-        long check = HashCommon.murmurHash3(book.ids.salt() ^ handle) >>> 40;
-        return handle == 0 ? 0 : check << Integer.SIZE | Integer.toUnsignedLong(handle);
+    /** A page of the true record, in the order of creation. Pages count from 0. */
+    public DumpPage dump(int page) {
+        boolean more = page + 1 < book.log.pages();
+        return new DumpPage(
+                book.log.page(page).stream()
+                        .filter(Operation::isReal)
+                        .map(book::describe)
+                        .toList(),
+                more);
     }
 
     Conditions conditions() {

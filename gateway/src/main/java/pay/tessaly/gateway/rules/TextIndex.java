@@ -1,7 +1,6 @@
 package pay.tessaly.gateway.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -10,16 +9,16 @@ import java.util.function.IntUnaryOperator;
  * about one run of 120 million keys in a million has a collision. Stripes also keep each rehash short.
  */
 final class TextIndex {
-    private final Long2IntOpenHashMap[] stripes;
+    private final HandleTable[] stripes;
 
     TextIndex(int stripeCount) {
-        stripes = new Long2IntOpenHashMap[stripeCount];
-        Arrays.setAll(stripes, _ -> new Long2IntOpenHashMap());
+        stripes = new HandleTable[stripeCount];
+        Arrays.setAll(stripes, _ -> new HandleTable());
     }
 
     /** The text's handle, or 0. */
     int get(String text) {
-        Long2IntOpenHashMap stripe = stripe(text);
+        HandleTable stripe = stripe(text);
         synchronized (stripe) {
             return stripe.isEmpty() ? 0 : stripe.get(hash(text));
         }
@@ -28,7 +27,7 @@ final class TextIndex {
     /** Replaces the text's handle, which is 0 if it has none, in one step. Returns the new one. */
     int update(String text, IntUnaryOperator change) {
         long hash = hash(text);
-        Long2IntOpenHashMap stripe = stripe(text);
+        HandleTable stripe = stripe(text);
         synchronized (stripe) {
             int handle = change.applyAsInt(stripe.get(hash));
             stripe.put(hash, handle);
@@ -36,7 +35,7 @@ final class TextIndex {
         }
     }
 
-    private Long2IntOpenHashMap stripe(String text) {
+    private HandleTable stripe(String text) {
         return stripes[Math.floorMod(HashCommon.mix(text.hashCode()), stripes.length)];
     }
 
@@ -45,6 +44,6 @@ final class TextIndex {
         for (int i = 0; i < text.length(); i++) {
             hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
         }
-        return hash;
+        return HashCommon.murmurHash3(hash);
     }
 }

@@ -46,12 +46,13 @@ final class Writes {
         if (created) {
             return firstCall(operation, reference, weather, fault, latencyUs);
         } else if (!operation.matches(draft)) {
-            return new Work(reference, () -> KEY_REUSED);
+            return new Work.Answer(reference, () -> KEY_REUSED);
         } else if (!book.has(operation, Mark.ANSWERED)) {
-            return new Work(reference, () -> RUNNING);
+            return new Work.Answer(reference, () -> RUNNING);
         }
         // A 500 belongs to the key, so a replay gets one only if the first call did.
-        return new Work(reference, () -> book.has(operation, Mark.FAILED) ? Work.FAILURE : json.answer(operation));
+        return new Work.Answer(
+                reference, () -> book.has(operation, Mark.FAILED) ? Work.FAILURE : json.answer(operation));
     }
 
     private boolean remembers(int known, long nowUs) {
@@ -98,16 +99,40 @@ final class Writes {
             lane.surroundings()
                     .schedule(lane.dice().below(2 * latencyUs), () -> callbacks.announce(operation, reference, false));
         }
-        return new Work(reference, () -> {
+        return new FirstCall(operation.handle(), failed, pending, magic == Magic.TIMEOUT);
+    }
+
+    /** Nearly every call waits as one of these, so it holds no other object for the collector to copy. */
+    private final class FirstCall implements Work {
+        private final int handle;
+        private final boolean failed;
+        private final boolean pending;
+        private final boolean unanswered;
+
+        FirstCall(int handle, boolean failed, boolean pending, boolean unanswered) {
+            this.handle = handle;
+            this.failed = failed;
+            this.pending = pending;
+            this.unanswered = unanswered;
+        }
+
+        @Override
+        public String reference() {
+            return book.log.get(handle).labels().reference();
+        }
+
+        @Override
+        public @Nullable Response finish() {
+            Operation operation = book.log.get(handle);
             book.endFirstCall(operation, failed, lane.nowUs());
             if (pending) {
-                decideLater(operation, reference);
+                decideLater(operation, reference());
             }
-            if (magic == Magic.TIMEOUT) {
+            if (unanswered) {
                 return null;
             }
-            return failed ? Work.FAILURE : json.answer(operation);
-        });
+            return failed ? FAILURE : json.answer(operation);
+        }
     }
 
     private void decideLater(Operation pending, String reference) {

@@ -114,7 +114,7 @@ class OperationsTest {
             POST | /v1/refunds         | {'reference': 'r', 'capture': 'x', 'amount': 1.5}          | 400 | amount
             POST | /v1/captures        | {'reference': 'r', 'authorization': 'x', 'amount': 1}      | 400 | metadata.seller
             GET  | /v1/settlements?limit=0 | {}                                                     | 400 | limit
-            GET  | /sim/operations?after=5 | {}                                                     | 400 | cursor
+            GET  | /sim/operations?page=-1 | {}                                                     | 400 | page
             PUT  | /sim/weather        | {'drop_request': 2}                                        | 400 | drop_request
             PUT  | /sim/weather        | {'dropped': 1}                                             | 400 | dropped
             PUT  | /sim/weather        | {'preset': 'sunny'}                                        | 400 | flaky

@@ -130,7 +130,15 @@ final class Rig implements Surroundings {
     }
 
     List<OperationRecord> record() {
-        return DumpPage.decode(get("/sim/operations").response.body()).operations();
+        List<OperationRecord> record = new ArrayList<>();
+        for (int number = 0; ; number++) {
+            DumpPage page = DumpPage.decode(
+                    get("/sim/operations?page=" + number).response.body());
+            record.addAll(page.operations());
+            if (!page.more()) {
+                return record;
+            }
+        }
     }
 
     List<String> feed() {
