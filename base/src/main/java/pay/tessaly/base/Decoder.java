@@ -1,0 +1,131 @@
+package pay.tessaly.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link Encoder} wrote. No input makes it read past its end or allocate more than its size. */
+public final class Decoder {
+    private final byte[] buffer;
+    private final int end;
+    private int offset;
+
+    public Decoder(byte[] buffer) {
+        this(buffer, 0, buffer.length);
+    }
+
+    public Decoder(byte[] buffer, int offset, int end) {
+        this.buffer = buffer;
+        this.offset = offset;
+        this.end = end;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = buffer[skip(1)];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new MalformedException("a number is longer than ten bytes");
+    }
+
+    /** A number from 0 to {@link Integer#MAX_VALUE}. */
+    public int count() {
+        long value = number();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new MalformedException("expected a count, found " + value);
+        }
+        return (int) value;
+    }
+
+    public boolean flag() {
+        return number() != 0;
+    }
+
+    public <E> E choice(List<E> choices) {
+        int position = count();
+        if (position >= choices.size()) {
+            throw new MalformedException("expected one of " + choices + ", found number " + position);
+        }
+        return choices.get(position);
+    }
+
+    public String text() {
+        int length = count();
+        return length == 0 ? "" : new String(buffer, skip(length), length, UTF_8);
+    }
+
+    public byte[] bytes() {
+        return nested().rest();
+    }
+
+    /** What {@link Encoder#bytes} wrote, without a copy. */
+    public Decoder nested() {
+        return take(count());
+    }
+
+    public Decoder take(int length) {
+        return new Decoder(buffer, skip(length), offset);
+    }
+
+    /** What {@link Encoder#checked} wrote. If that is cut short or damaged, returns null and stays where it was. */
+    public @Nullable Decoder checked() {
+        int start = offset;
+        try {
+            int expected = fixed32();
+            Decoder payload = nested();
+            if (payload.remaining() > 0 && expected == Encoder.checksum(buffer, payload.offset, payload.remaining())) {
+                return payload;
+            }
+        } catch (MalformedException _) {
+            // The length is damaged, or the bytes end early.
+        }
+        offset = start;
+        return null;
+    }
+
+    public <T> List<T> list(Function<Decoder, T> reader) {
+        int count = count();
+        if (count > remaining()) {
+            throw new MalformedException("a list of " + count + " items in " + remaining() + " bytes");
+        }
+        List<T> items = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            items.add(reader.apply(this));
+        }
+        return items;
+    }
+
+    public int fixed32() {
+        return ByteBuffer.wrap(buffer).getInt(skip(Integer.BYTES));
+    }
+
+    public byte[] rest() {
+        return Arrays.copyOfRange(buffer, skip(remaining()), end);
+    }
+
+    public int remaining() {
+        return end - offset;
+    }
+
+    /** A second reader from the same place, to look ahead with. */
+    public Decoder fork() {
+        return new Decoder(buffer, offset, end);
+    }
+
+    private int skip(int bytes) {
+        if (bytes > end - offset) {
+            throw new MalformedException("expected " + bytes + " more bytes, found " + remaining());
+        }
+        offset += bytes;
+        return offset - bytes;
+    }
+}

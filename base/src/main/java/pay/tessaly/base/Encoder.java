@@ -1,0 +1,122 @@
+package pay.tessaly.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+
+/** Builds the binary form of a command, message or stored record. {@link Decoder} reads it back. */
+public final class Encoder {
+    private static final int MAX_NUMBER_BYTES = 10;
+
+    private byte[] buffer;
+    private int size;
+
+    public Encoder() {
+        this(128);
+    }
+
+    public Encoder(int capacityBytes) {
+        buffer = new byte[capacityBytes];
+    }
+
+    /** Seven bits a byte, so that small numbers are short. A negative number takes ten bytes. */
+    public Encoder number(long value) {
+        reserve(MAX_NUMBER_BYTES);
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            buffer[size++] = (byte) (rest | 0x80);
+        }
+        buffer[size++] = (byte) rest;
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        return number(value ? 1 : 0);
+    }
+
+    /** Writes the constant's position, so a stored enum may only ever grow at its end. */
+    public Encoder choice(Enum<?> value) {
+        return number(value.ordinal());
+    }
+
+    public Encoder text(String value) {
+        return bytes(value.getBytes(UTF_8));
+    }
+
+    public Encoder bytes(byte[] value) {
+        return number(value.length).raw(value, 0, value.length);
+    }
+
+    public Encoder bytes(Encoder value) {
+        return number(value.size).raw(value);
+    }
+
+    /** Like {@link #bytes}, behind a checksum. The payload must not be empty, so that zeros never pass for one. */
+    public Encoder checked(Encoder payload) {
+        return fixed32(checksum(payload.buffer, 0, payload.size)).bytes(payload);
+    }
+
+    static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
+        number(items.size());
+        for (T item : items) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public Encoder fixed32(int value) {
+        reserve(Integer.BYTES);
+        size += Integer.BYTES;
+        return fixed32At(size - Integer.BYTES, value);
+    }
+
+    public Encoder fixed32At(int offset, int value) {
+        ByteBuffer.wrap(buffer).putInt(offset, value);
+        return this;
+    }
+
+    public Encoder raw(Encoder other) {
+        return raw(other.buffer, 0, other.size);
+    }
+
+    public Encoder raw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public Encoder clear() {
+        size = 0;
+        return this;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    /** The live buffer, of which {@link #size} bytes count. */
+    public byte[] array() {
+        return buffer;
+    }
+
+    private void reserve(int bytes) {
+        if (buffer.length - size < bytes) {
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, bytes)));
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package pay.tessaly.money.checkout;
+
+import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
+
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * The checkout saga. Every event records a fact and then calls {@link #advance}, which holds all the transitions.
+ *
+ * <pre>
+ * AUTHORIZING ─► HELD ─► CAPTURING ─► POSTING ─► COMPLETED
+ *      └──────────┴──────────┴─ declined, canceled or timed out ─► UNDOING ─► COMPENSATED
+ * </pre>
+ */
+public final class Checkout implements Saga {
+    private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
+
+    public enum Phase {
+        AUTHORIZING,
+        /** Funds are held, and a manual checkout waits to be captured. */
+        HELD,
+        CAPTURING,
+        /** Completion is decided, and the ledger has yet to acknowledge the sales. */
+        POSTING,
+        COMPLETED,
+        UNDOING,
+        COMPENSATED;
+
+        static final List<Phase> ALL = List.of(values());
+
+        boolean isUndecided() {
+            return compareTo(POSTING) < 0;
+        }
+    }
+
+    /** Why a checkout is compensated. */
+    public enum Reason {
+        NONE,
+        AUTHORIZATION_DECLINED,
+        CAPTURE_DECLINED,
+        TIMED_OUT,
+        CANCELED;
+
+        static final List<Reason> ALL = List.of(values());
+    }
+
+    private final String id;
+    private final Order order;
+    private final CheckoutSteps steps;
+    private final long createdAtMs;
+    private Phase phase = Phase.AUTHORIZING;
+    private Reason reason = Reason.NONE;
+    private int version = 1;
+    private boolean captureAsked;
+    private int unposted;
+    private long deadlineMs;
+    private long changedAtMs;
+
+    private Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
+        this.id = id;
+        this.order = order;
+        this.steps = steps;
+        this.createdAtMs = createdAtMs;
+    }
+
+    static Checkout start(String id, Order order, Context context) {
+        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, Step::new), context.nowMs());
+        checkout.changedAtMs = context.nowMs();
+        checkout.deadlineMs = context.nowMs() + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
+        checkout.steps.open(Kind.AUTHORIZATION, NO_LEG, context);
+        return checkout;
+    }
+
+    Verdict cancel(Context context) {
+        if (phase == Phase.POSTING || phase == Phase.COMPLETED) {
+            return Verdict.ALREADY_COMPLETED;
+        }
+        if (phase.isUndecided()) {
+            giveUp(Reason.CANCELED);
+            advance(context);
+        }
+        return Verdict.OK;
+    }
+
+    Verdict capture(Context context) {
+        if (!captureAsked && phase.isUndecided()) {
+            captureAsked = true;
+            if (order.manualCapture()) {
+                deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
+            }
+            advance(context);
+        }
+        return captureAsked || reason == Reason.NONE ? Verdict.OK : Verdict.ALREADY_COMPENSATED;
+    }
+
+    Verdict expire(Context context) {
+        if (isOverdue(context.nowMs())) {
+            giveUp(Reason.TIMED_OUT);
+            advance(context);
+        }
+        return Verdict.OK;
+    }
+
+    boolean settle(Outcome outcome, Context context) {
+        Kind kind = outcome.ref().kind();
+        int leg = order.legOf(outcome.ref().part());
+        Step step = steps.find(kind, leg);
+        if (step == null || !step.settle(outcome, context.nowMs())) {
+            return false;
+        }
+        if (step.isOpen()) {
+            steps.ifOpen(kind, leg, context.effects()::opened);
+        } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
+            steps.open(kind, leg, context);
+        } else if (step.isDeclined()) {
+            giveUp(kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED);
+        } else if (kind == Kind.REVERSAL) {
+            post(EntryKind.CAPTURE_REVERSED, leg, step, context);
+        }
+        advance(context);
+        return true;
+    }
+
+    /** The ledger has acknowledged one of this checkout's entries. Returns whether it was the last. */
+    boolean posted(Context context) {
+        unposted--;
+        if (unposted == 0) {
+            advance(context);
+        }
+        return unposted == 0;
+    }
+
+    private void giveUp(Reason why) {
+        if (phase.isUndecided()) {
+            phase = Phase.UNDOING;
+            reason = why;
+        }
+    }
+
+    private void advance(Context context) {
+        version++;
+        changedAtMs = Math.max(changedAtMs, context.nowMs());
+        Phase before;
+        do {
+            before = phase;
+            phase = switch (phase) {
+                case AUTHORIZING -> steps.authorization().hasSucceeded() ? Phase.HELD : phase;
+                case HELD -> captureAsked || !order.manualCapture() ? captureLegs(context) : phase;
+                case CAPTURING -> steps.allCaptured() ? postSales(context) : phase;
+                case POSTING -> unposted == 0 ? Phase.COMPLETED : phase;
+                case UNDOING -> undo(context);
+                case COMPLETED, COMPENSATED -> phase;
+            };
+        } while (phase != before);
+    }
+
+    private Phase captureLegs(Context context) {
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            steps.open(Kind.CAPTURE, leg, context);
+        }
+        return Phase.CAPTURING;
+    }
+
+    /** Sellers are credited only now, so money that may still be given back can never be paid out. */
+    private Phase postSales(Context context) {
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            post(EntryKind.SALE, leg, steps.capture(leg), context);
+        }
+        return Phase.POSTING;
+    }
+
+    /** Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. */
+    private Phase undo(Context context) {
+        if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
+            steps.open(Kind.VOID, NO_LEG, context);
+        }
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            if (steps.capture(leg).hasSucceeded() && steps.reversal(leg).isUnused()) {
+                post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
+                steps.open(Kind.REVERSAL, leg, context);
+            }
+        }
+        return steps.anyOpen() || unposted > 0 ? Phase.UNDOING : Phase.COMPENSATED;
+    }
+
+    private void post(EntryKind kind, int leg, Step step, Context context) {
+        Order.Leg sold = order.legs().get(leg);
+        unposted++;
+        context.post(new Entry(kind, sold.seller(), order.currency(), sold.split(), id, "", step.operation()));
+    }
+
+    public boolean isOverdue(long nowMs) {
+        return nowMs >= deadlineMs && phase.isUndecided();
+    }
+
+    @Override
+    public void forEachOpenCall(Consumer<GatewayCall> action) {
+        steps.forEachOpenCall(action);
+    }
+
+    @Override
+    public String key() {
+        return id;
+    }
+
+    @Override
+    public int version() {
+        return version;
+    }
+
+    @Override
+    public boolean isFinal() {
+        return phase == Phase.COMPLETED || phase == Phase.COMPENSATED;
+    }
+
+    public Order order() {
+        return order;
+    }
+
+    public CheckoutSteps steps() {
+        return steps;
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+
+    public long createdAtMs() {
+        return createdAtMs;
+    }
+
+    /** For a final checkout, when it finished. */
+    public long changedAtMs() {
+        return changedAtMs;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        order.write(out);
+        steps.write(out);
+        out.number(createdAtMs)
+                .choice(phase)
+                .choice(reason)
+                .number(version)
+                .flag(captureAsked)
+                .number(unposted);
+        out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
+    }
+
+    public static Checkout read(String id, Decoder in) {
+        Order order = Order.read(in);
+        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, () -> Step.read(in)), in.number());
+        checkout.phase = in.choice(Phase.ALL);
+        checkout.reason = in.choice(Reason.ALL);
+        checkout.version = in.count();
+        checkout.captureAsked = in.flag();
+        checkout.unposted = in.count();
+        checkout.deadlineMs = checkout.createdAtMs + in.number();
+        checkout.changedAtMs = checkout.createdAtMs + in.number();
+        return checkout;
+    }
+}

@@ -1,0 +1,72 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Outcome;
+
+/** Everything that can change a checkout shard. */
+public sealed interface CheckoutCommand extends Command {
+    int SUBMIT = 1;
+    int SIGNAL = 2;
+    int ASK_REFUND = 3;
+    int POSTED = 4;
+
+    record Settle(Outcome outcome) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            Command.settle(outcome).write(out);
+        }
+    }
+
+    record Submit(String id, Order order) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            order.write(out.number(SUBMIT).text(id));
+        }
+    }
+
+    enum Action {
+        CANCEL,
+        CAPTURE,
+        EXPIRE;
+
+        static final List<Action> ALL = List.of(values());
+    }
+
+    record Signal(String id, Action action) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(SIGNAL).text(id).choice(action);
+        }
+    }
+
+    record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(ASK_REFUND).text(checkout).text(id).text(seller).number(amount);
+        }
+    }
+
+    /** A ledger shard has posted this shard's outbox up to and including entry number {@code upTo}. */
+    record Posted(int ledgerShard, long upTo) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(POSTED).number(ledgerShard).number(upTo);
+        }
+    }
+
+    static CheckoutCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case SETTLE -> new Settle(Outcome.read(in));
+            case SUBMIT -> new Submit(in.text(), Order.read(in));
+            case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
+            case ASK_REFUND -> new AskRefund(in.text(), in.text(), in.text(), in.number());
+            case POSTED -> new Posted(in.count(), in.number());
+            default -> throw MalformedException.unknown("checkout command", tag);
+        };
+    }
+}

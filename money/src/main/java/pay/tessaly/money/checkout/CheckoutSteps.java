@@ -1,0 +1,120 @@
+package pay.tessaly.money.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+
+/** The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold. */
+public final class CheckoutSteps implements Encodable {
+    static final int NO_LEG = -1;
+
+    private final String checkout;
+    private final Order order;
+    private final Step authorization;
+    private final Step voiding;
+    private final Step[] captures;
+    private final Step[] reversals;
+
+    CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
+        this.checkout = checkout;
+        this.order = order;
+        authorization = source.get();
+        voiding = source.get();
+        captures = new Step[order.legs().size()];
+        reversals = new Step[captures.length];
+        for (int leg = 0; leg < captures.length; leg++) {
+            captures[leg] = source.get();
+            reversals[leg] = source.get();
+        }
+    }
+
+    public Step authorization() {
+        return authorization;
+    }
+
+    public Step voiding() {
+        return voiding;
+    }
+
+    public Step capture(int leg) {
+        return captures[leg];
+    }
+
+    public Step reversal(int leg) {
+        return reversals[leg];
+    }
+
+    boolean allCaptured() {
+        for (Step capture : captures) {
+            if (!capture.hasSucceeded()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean anyOpen() {
+        boolean open = authorization.isOpen() || voiding.isOpen();
+        for (int leg = 0; leg < captures.length; leg++) {
+            open |= captures[leg].isOpen() || reversals[leg].isOpen();
+        }
+        return open;
+    }
+
+    /** Null if the checkout has no such step. */
+    @Nullable
+    Step find(Kind kind, int leg) {
+        return switch (kind) {
+            case AUTHORIZATION -> authorization;
+            case VOID -> voiding;
+            case CAPTURE -> leg == NO_LEG ? null : captures[leg];
+            case REVERSAL -> leg == NO_LEG ? null : reversals[leg];
+            case REFUND, PAYOUT -> null;
+        };
+    }
+
+    void open(Kind kind, int leg, Context context) {
+        requireNonNull(find(kind, leg)).open(context.nowMs());
+        ifOpen(kind, leg, context.effects()::opened);
+    }
+
+    void forEachOpenCall(Consumer<GatewayCall> action) {
+        ifOpen(Kind.AUTHORIZATION, NO_LEG, action);
+        ifOpen(Kind.VOID, NO_LEG, action);
+        for (int leg = 0; leg < captures.length; leg++) {
+            ifOpen(Kind.CAPTURE, leg, action);
+            ifOpen(Kind.REVERSAL, leg, action);
+        }
+    }
+
+    void ifOpen(Kind kind, int leg, Consumer<GatewayCall> action) {
+        Step step = requireNonNull(find(kind, leg));
+        if (!step.isOpen()) {
+            return;
+        }
+        String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
+        long amount =
+                leg == NO_LEG ? order.total() : order.legs().get(leg).split().amount();
+        String subject = kind == Kind.AUTHORIZATION
+                ? order.paymentMethod()
+                : (kind == Kind.REVERSAL ? captures[leg] : authorization).operation();
+        action.accept(step.call(kind, checkout, seller, amount, order.currency(), subject));
+    }
+
+    @Override
+    public void write(Encoder out) {
+        authorization.write(out);
+        voiding.write(out);
+        for (int leg = 0; leg < captures.length; leg++) {
+            captures[leg].write(out);
+            reversals[leg].write(out);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package pay.tessaly.money.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Sagas;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/** One checkout shard: it hands each command to the saga that it concerns. */
+public final class Orchestrator implements Book {
+    private final Sagas<Checkout> checkouts;
+    private final Sagas<Refund> refunds;
+    private final Refundable refundable;
+    private final Outbox outbox;
+
+    public Orchestrator(Archive archive, int ledgerShards) {
+        checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
+        refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
+        refundable = new Refundable(archive);
+        outbox = new Outbox(ledgerShards);
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs, Effects effects) {
+        Context context = new Context(nowMs, outbox, effects);
+        return switch (CheckoutCommand.read(command)) {
+            case CheckoutCommand.Submit(String id, Order order) -> submit(id, order, context);
+            case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
+            case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
+                outbox.acknowledge(ledgerShard, upTo, entry -> posted(entry, context));
+                yield Verdict.OK;
+            }
+            case CheckoutCommand.Signal signal -> signal(signal, context);
+            case CheckoutCommand.AskRefund asked -> refund(asked, context);
+        };
+    }
+
+    private Reply submit(String id, Order order, Context context) {
+        Checkout known = checkouts.find(id);
+        if (known != null) {
+            return known.order().meansSameAs(order) ? known : Verdict.ID_REUSED;
+        }
+        Checkout checkout = Checkout.start(id, order, context);
+        checkouts.add(checkout, context.effects());
+        return checkout;
+    }
+
+    private Reply settle(Outcome outcome, Context context) {
+        OperationRef ref = outcome.ref();
+        if (ref.kind() == OperationRef.Kind.REFUND) {
+            Refund refund = refunds.findOpen(Saga.key(ref.owner(), ref.part()));
+            if (refund != null && refund.settle(outcome, refundable, context)) {
+                context.effects().settled(ref);
+            }
+        } else {
+            Checkout checkout = checkouts.findOpen(ref.owner());
+            if (checkout != null && checkout.settle(outcome, context)) {
+                context.effects().settled(ref);
+                checkouts.changed(checkout, context.effects());
+            }
+        }
+        return Verdict.OK;
+    }
+
+    private void posted(Entry entry, Context context) {
+        if (entry.transfer().isEmpty()) {
+            Checkout checkout = requireNonNull(checkouts.findOpen(entry.checkout()));
+            if (checkout.posted(context)) {
+                checkouts.changed(checkout, context.effects());
+            }
+        } else {
+            Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
+            if (refund.posted()) {
+                refunds.changed(refund, context.effects());
+            }
+        }
+    }
+
+    private Reply signal(CheckoutCommand.Signal signal, Context context) {
+        Checkout checkout = checkouts.find(signal.id());
+        if (checkout == null) {
+            return Verdict.NOT_FOUND;
+        }
+        int versionBefore = checkout.version();
+        Verdict verdict = switch (signal.action()) {
+            case CANCEL -> checkout.cancel(context);
+            case CAPTURE -> checkout.capture(context);
+            case EXPIRE -> checkout.expire(context);
+        };
+        if (checkout.version() != versionBefore) {
+            checkouts.changed(checkout, context.effects());
+        }
+        return verdict == Verdict.OK ? checkout : verdict;
+    }
+
+    private Reply refund(CheckoutCommand.AskRefund asked, Context context) {
+        String key = Saga.key(asked.checkout(), asked.id());
+        Refund known = refunds.find(key);
+        if (known != null) {
+            return known.seller().equals(asked.seller()) && known.split().amount() == asked.amount()
+                    ? known
+                    : Verdict.ID_REUSED;
+        }
+        Checkout checkout = checkouts.find(asked.checkout());
+        if (checkout == null) {
+            return Verdict.NOT_FOUND;
+        }
+        int leg = checkout.order().legOf(asked.seller());
+        if (leg < 0) {
+            return Verdict.SELLER_NOT_IN_CHECKOUT;
+        }
+        Refund refund = Refund.start(key, checkout, leg, asked.amount(), refundable, context);
+        refunds.add(refund, context.effects());
+        return refund;
+    }
+
+    public Collection<Checkout> openCheckouts() {
+        return checkouts.open();
+    }
+
+    public Outbox outbox() {
+        return outbox;
+    }
+
+    @Override
+    public @Nullable Saga find(String key) {
+        return key.indexOf('/') < 0 ? checkouts.find(key) : refunds.find(key);
+    }
+
+    @Override
+    public void forEachOpenSaga(Consumer<Saga> action) {
+        checkouts.open().forEach(action);
+        refunds.open().forEach(action);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        checkouts.write(out);
+        refunds.write(out);
+        outbox.write(out);
+    }
+
+    @Override
+    public void load(Decoder in) {
+        checkouts.load(in);
+        refunds.load(in);
+        outbox.load(in);
+    }
+}

@@ -1,0 +1,82 @@
+package pay.tessaly.money.checkout;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.LedgerCommand;
+
+/**
+ * Entries that a checkout shard owes to the ledger. It is part of the shard's state, so an entry commits together with
+ * the step that causes it. Each ledger shard has its own queue, numbered from 1.
+ */
+public final class Outbox implements Encodable {
+    private static final class Backlog {
+        final ArrayDeque<Entry> entries = new ArrayDeque<>();
+        long acknowledged;
+    }
+
+    private final List<Backlog> queues;
+    private int size;
+
+    Outbox(int ledgerShards) {
+        queues = Stream.generate(Backlog::new).limit(ledgerShards).toList();
+    }
+
+    /** Returns the ledger shard that the entry goes to. */
+    int add(Entry entry) {
+        int ledgerShard = HashRange.of(entry.seller(), queues.size());
+        queues.get(ledgerShard).entries.add(entry);
+        size++;
+        return ledgerShard;
+    }
+
+    void acknowledge(int ledgerShard, long upTo, Consumer<Entry> posted) {
+        for (Backlog queue = queues.get(ledgerShard); queue.acknowledged < upTo; queue.acknowledged++) {
+            size--;
+            posted.accept(queue.entries.remove());
+        }
+    }
+
+    /** The next entries for a ledger shard, leaving out those up to number {@code after}. There may be none. */
+    public LedgerCommand.Post next(int source, int ledgerShard, long after, int maxEntries) {
+        Backlog queue = queues.get(ledgerShard);
+        long from = Math.max(after, queue.acknowledged);
+        List<Entry> batch = new ArrayList<>();
+        long number = queue.acknowledged;
+        for (Iterator<Entry> each = queue.entries.iterator(); each.hasNext() && batch.size() < maxEntries; number++) {
+            Entry entry = each.next();
+            if (number >= from) {
+                batch.add(entry);
+            }
+        }
+        return new LedgerCommand.Post(source, from, batch);
+    }
+
+    public int ledgerShards() {
+        return queues.size();
+    }
+
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        queues.forEach(queue -> out.number(queue.acknowledged).list(queue.entries, Entry::write));
+    }
+
+    void load(Decoder in) {
+        for (Backlog queue : queues) {
+            queue.acknowledged = in.number();
+            in.list(Entry::read).forEach(this::add);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+
+/**
+ * Gives back part of one leg of a completed checkout.
+ *
+ * <pre>
+ * (asked) ─ allowed: reserve ─► PENDING ─ succeeded, and posted ─► SUCCEEDED
+ *    │                             └───── declined, and the reservation undone ─► DECLINED
+ *    └─► CHECKOUT_NOT_COMPLETED or EXCEEDS_CAPTURED
+ * </pre>
+ */
+public final class Refund implements Saga {
+    public enum Phase {
+        PENDING,
+        SUCCEEDED,
+        DECLINED,
+        CHECKOUT_NOT_COMPLETED,
+        EXCEEDS_CAPTURED;
+
+        static final List<Phase> ALL = List.of(values());
+    }
+
+    private final String key;
+    private final String seller;
+    private final String currency;
+    private final String capture;
+    private final long createdAtMs;
+    private Split split;
+    private Phase phase = Phase.PENDING;
+    private Step step = new Step();
+    private int unposted;
+
+    private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
+        this.key = key;
+        this.seller = seller;
+        this.currency = currency;
+        this.capture = capture;
+        this.createdAtMs = createdAtMs;
+        this.split = split;
+    }
+
+    static Refund start(String key, Checkout checkout, int leg, long amount, Refundable refundable, Context context) {
+        Order order = checkout.order();
+        Order.Leg sold = order.legs().get(leg);
+        String capture = checkout.steps().capture(leg).operation();
+        Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
+        Split left = refundable.left(checkout.key(), sold);
+        if (checkout.phase() != Checkout.Phase.COMPLETED) {
+            refund.phase = Phase.CHECKOUT_NOT_COMPLETED;
+        } else if (amount > left.amount()) {
+            refund.phase = Phase.EXCEEDS_CAPTURED;
+        } else {
+            refund.split = left.share(amount);
+            refundable.take(checkout.key(), sold.seller(), refund.split);
+            refund.post(EntryKind.REFUND_RESERVED, "", context);
+            refund.step.open(context.nowMs());
+            refund.forEachOpenCall(context.effects()::opened);
+        }
+        return refund;
+    }
+
+    boolean settle(Outcome outcome, Refundable refundable, Context context) {
+        if (!step.settle(outcome, context.nowMs())) {
+            return false;
+        }
+        if (step.hasSucceeded()) {
+            post(EntryKind.REFUND_PAID, step.operation(), context);
+        } else if (step.isDeclined()) {
+            refundable.giveBack(Saga.ownerOf(key), seller, split);
+            post(EntryKind.REFUND_FAILED, "", context);
+        }
+        forEachOpenCall(context.effects()::opened);
+        return true;
+    }
+
+    /** The ledger has acknowledged one of this refund's entries. Returns whether that ends the refund. */
+    boolean posted() {
+        unposted--;
+        if (unposted == 0 && !step.isOpen()) {
+            phase = step.hasSucceeded() ? Phase.SUCCEEDED : Phase.DECLINED;
+        }
+        return isFinal();
+    }
+
+    private void post(EntryKind kind, String operation, Context context) {
+        unposted++;
+        context.post(new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation));
+    }
+
+    @Override
+    public void forEachOpenCall(Consumer<GatewayCall> action) {
+        if (step.isOpen()) {
+            action.accept(step.call(
+                    OperationRef.Kind.REFUND, Saga.ownerOf(key), Saga.idOf(key), split.amount(), currency, capture));
+        }
+    }
+
+    @Override
+    public String key() {
+        return key;
+    }
+
+    @Override
+    public int version() {
+        return isFinal() ? 2 : 1;
+    }
+
+    @Override
+    public boolean isFinal() {
+        return phase != Phase.PENDING;
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public String seller() {
+        return seller;
+    }
+
+    public String currency() {
+        return currency;
+    }
+
+    public Split split() {
+        return split;
+    }
+
+    public long createdAtMs() {
+        return createdAtMs;
+    }
+
+    public Step step() {
+        return step;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
+        step.write(out.choice(phase).number(unposted));
+    }
+
+    public static Refund read(String key, Decoder in) {
+        Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
+        refund.phase = in.choice(Phase.ALL);
+        refund.unposted = in.count();
+        refund.step = Step.read(in);
+        return refund;
+    }
+}

@@ -1,0 +1,32 @@
+package pay.tessaly.money.ledger;
+
+import java.util.List;
+
+/** A class of account. Each ledger shard has its own slice of those that belong to no seller. */
+public enum Account {
+    PAYABLE("payable"),
+    IN_TRANSIT("in_transit"),
+    CLEARING("gateway:clearing"),
+    FEES("platform:fees"),
+    TAX("platform:tax"),
+    REFUNDS_DUE("platform:refunds_due");
+
+    public static final List<Account> ALL = List.of(values());
+
+    /** The accounts that each seller has come first. */
+    static final int PER_SELLER = 2;
+
+    private final String label;
+
+    Account(String label) {
+        this.label = label;
+    }
+
+    public boolean isPerSeller() {
+        return ordinal() < PER_SELLER;
+    }
+
+    public String nameFor(String seller) {
+        return isPerSeller() ? "seller:" + seller + ':' + label : label;
+    }
+}

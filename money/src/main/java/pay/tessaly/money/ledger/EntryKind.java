@@ -1,0 +1,67 @@
+package pay.tessaly.money.ledger;
+
+import static pay.tessaly.money.ledger.Account.CLEARING;
+import static pay.tessaly.money.ledger.Account.FEES;
+import static pay.tessaly.money.ledger.Account.IN_TRANSIT;
+import static pay.tessaly.money.ledger.Account.PAYABLE;
+import static pay.tessaly.money.ledger.Account.REFUNDS_DUE;
+import static pay.tessaly.money.ledger.Account.TAX;
+
+import java.util.List;
+
+/**
+ * Every kind of journal entry, with its postings. A move debits one account and credits another with one amount, so an
+ * unbalanced entry can't be written down. Entries are stored without their postings: a row here never changes.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+public enum EntryKind {
+    SALE(
+            new Move(CLEARING, PAYABLE, Part.NET_OF_TAX),
+            new Move(CLEARING, TAX, Part.TAX),
+            new Move(PAYABLE, FEES, Part.FEE)),
+    CAPTURE_HELD(new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
+    CAPTURE_REVERSED(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    REFUND_RESERVED(
+            new Move(PAYABLE, REFUNDS_DUE, Part.NET_OF_TAX),
+            new Move(TAX, REFUNDS_DUE, Part.TAX),
+            new Move(FEES, PAYABLE, Part.FEE)),
+    REFUND_PAID(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    REFUND_FAILED(
+            new Move(REFUNDS_DUE, PAYABLE, Part.NET_OF_TAX),
+            new Move(REFUNDS_DUE, TAX, Part.TAX),
+            new Move(PAYABLE, FEES, Part.FEE)),
+    PAYOUT_RESERVED(new Move(PAYABLE, IN_TRANSIT, Part.WHOLE)),
+    PAYOUT_PAID(new Move(IN_TRANSIT, CLEARING, Part.WHOLE)),
+    PAYOUT_FAILED(new Move(IN_TRANSIT, PAYABLE, Part.WHOLE));
+
+    public static final List<EntryKind> ALL = List.of(values());
+
+    public record Move(Account debit, Account credit, Part part) {}
+
+    /** Which part of an entry's amount a move carries. */
+    public enum Part {
+        WHOLE,
+        NET_OF_TAX,
+        FEE,
+        TAX;
+
+        public long of(Split split) {
+            return switch (this) {
+                case WHOLE -> split.amount();
+                case NET_OF_TAX -> split.amount() - split.tax();
+                case FEE -> split.fee();
+                case TAX -> split.tax();
+            };
+        }
+    }
+
+    private final List<Move> moves;
+
+    EntryKind(Move... moves) {
+        this.moves = List.of(moves);
+    }
+
+    public List<Move> moves() {
+        return moves;
+    }
+}

@@ -1,0 +1,109 @@
+package pay.tessaly.money.ledger;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Sagas;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
+public final class Ledger implements Book {
+    private final Journal journal;
+    private final Sagas<Payout> payouts;
+
+    /** For each checkout shard, the number of the last outbox entry that is posted. */
+    private final Map<Integer, Long> postedUpTo = new TreeMap<>();
+
+    public Ledger(Archive archive) {
+        journal = new Journal(archive);
+        payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs, Effects effects) {
+        return switch (LedgerCommand.read(command)) {
+            case LedgerCommand.Post post -> post(post, nowMs);
+            case LedgerCommand.PayOut payOut -> payOut(payOut, nowMs, effects);
+            case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
+        };
+    }
+
+    /** Entries arrive at least once. The mark moves in the same commit as their postings, which makes that once. */
+    private Reply post(LedgerCommand.Post post, long nowMs) {
+        long mark = postedUpTo.getOrDefault(post.source(), 0L);
+        long number = post.after();
+        for (Entry entry : post.entries()) {
+            number++;
+            if (number == mark + 1) {
+                journal.post(entry, nowMs);
+                mark = number;
+            }
+        }
+        postedUpTo.put(post.source(), mark);
+        long upTo = mark;
+        return Reply.of(out -> out.number(upTo));
+    }
+
+    private Reply payOut(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+        Payout known = payouts.find(Saga.key(asked.seller(), asked.id()));
+        if (known != null) {
+            return known.amount() == asked.amount() && known.currency().equals(asked.currency())
+                    ? known
+                    : Verdict.ID_REUSED;
+        }
+        Payout payout = new Payout(asked.seller(), asked.id(), asked.currency(), asked.amount(), nowMs);
+        payout.start(journal, effects);
+        payouts.add(payout, effects);
+        return payout;
+    }
+
+    private Reply settle(Outcome outcome, long nowMs, Effects effects) {
+        Payout payout =
+                payouts.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
+        if (payout != null && payout.settle(outcome, journal, nowMs, effects)) {
+            effects.settled(outcome.ref());
+            payouts.changed(payout, effects);
+        }
+        return Verdict.OK;
+    }
+
+    public Journal journal() {
+        return journal;
+    }
+
+    @Override
+    public @Nullable Saga find(String key) {
+        return payouts.find(key);
+    }
+
+    @Override
+    public void forEachOpenSaga(Consumer<Saga> action) {
+        payouts.open().forEach(action);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        journal.write(out);
+        payouts.write(out);
+        out.list(postedUpTo.entrySet(), (mark, to) -> to.number(mark.getKey()).number(mark.getValue()));
+    }
+
+    @Override
+    public void load(Decoder in) {
+        journal.load(in);
+        payouts.load(in);
+        for (int left = in.count(); left > 0; left--) {
+            postedUpTo.put(in.count(), in.number());
+        }
+    }
+}

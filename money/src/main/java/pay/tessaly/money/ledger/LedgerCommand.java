@@ -1,0 +1,46 @@
+package pay.tessaly.money.ledger;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Outcome;
+
+/** Everything that can change a ledger shard. */
+public sealed interface LedgerCommand extends Command {
+    int POST = 1;
+    int PAY_OUT = 2;
+
+    record Settle(Outcome outcome) implements LedgerCommand {
+        @Override
+        public void write(Encoder out) {
+            Command.settle(outcome).write(out);
+        }
+    }
+
+    /** A run of one checkout shard's outbox, whose first entry has the number {@code after + 1}. */
+    record Post(int source, long after, List<Entry> entries) implements LedgerCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(POST).number(source).number(after).list(entries, Entry::write);
+        }
+    }
+
+    record PayOut(String seller, String id, String currency, long amount) implements LedgerCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(PAY_OUT).text(seller).text(id).text(currency).number(amount);
+        }
+    }
+
+    static LedgerCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case SETTLE -> new Settle(Outcome.read(in));
+            case POST -> new Post(in.count(), in.number(), in.list(Entry::read));
+            case PAY_OUT -> new PayOut(in.text(), in.text(), in.text(), in.number());
+            default -> throw MalformedException.unknown("ledger command", tag);
+        };
+    }
+}

@@ -1,0 +1,133 @@
+package pay.tessaly.money.ledger;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+
+/**
+ * Pays a seller from their payable balance.
+ *
+ * <pre>
+ * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID
+ *    │                             └───── declined: give back ─► DECLINED
+ *    └─ not covered ─► INSUFFICIENT_FUNDS
+ * </pre>
+ */
+public final class Payout implements Saga {
+    public enum Phase {
+        PENDING,
+        PAID,
+        DECLINED,
+        INSUFFICIENT_FUNDS;
+
+        static final List<Phase> ALL = List.of(values());
+    }
+
+    private final String seller;
+    private final String id;
+    private final String currency;
+    private final long amount;
+    private final long createdAtMs;
+    private Phase phase = Phase.PENDING;
+    private Step step = new Step();
+
+    Payout(String seller, String id, String currency, long amount, long createdAtMs) {
+        this.seller = seller;
+        this.id = id;
+        this.currency = currency;
+        this.amount = amount;
+        this.createdAtMs = createdAtMs;
+    }
+
+    /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
+    void start(Journal journal, Effects effects) {
+        if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount)) < 0) {
+            phase = Phase.INSUFFICIENT_FUNDS;
+            return;
+        }
+        journal.post(entry(EntryKind.PAYOUT_RESERVED, ""), createdAtMs);
+        step.open(createdAtMs);
+        forEachOpenCall(effects::opened);
+    }
+
+    boolean settle(Outcome outcome, Journal journal, long nowMs, Effects effects) {
+        if (!step.settle(outcome, nowMs)) {
+            return false;
+        }
+        if (step.hasSucceeded()) {
+            phase = Phase.PAID;
+            journal.post(entry(EntryKind.PAYOUT_PAID, step.operation()), nowMs);
+        } else if (step.isDeclined()) {
+            phase = Phase.DECLINED;
+            journal.post(entry(EntryKind.PAYOUT_FAILED, ""), nowMs);
+        }
+        forEachOpenCall(effects::opened);
+        return true;
+    }
+
+    private Entry entry(EntryKind kind, String operation) {
+        return new Entry(kind, seller, currency, Split.whole(amount), "", id, operation);
+    }
+
+    @Override
+    public void forEachOpenCall(Consumer<GatewayCall> action) {
+        if (step.isOpen()) {
+            action.accept(step.call(OperationRef.Kind.PAYOUT, seller, id, amount, currency, ""));
+        }
+    }
+
+    @Override
+    public String key() {
+        return Saga.key(seller, id);
+    }
+
+    @Override
+    public int version() {
+        return isFinal() ? 2 : 1;
+    }
+
+    @Override
+    public boolean isFinal() {
+        return phase != Phase.PENDING;
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public String currency() {
+        return currency;
+    }
+
+    public long amount() {
+        return amount;
+    }
+
+    public long createdAtMs() {
+        return createdAtMs;
+    }
+
+    public Step step() {
+        return step;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        step.write(out.text(currency).number(amount).number(createdAtMs).choice(phase));
+    }
+
+    public static Payout read(String key, Decoder in) {
+        Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), in.number());
+        payout.phase = in.choice(Phase.ALL);
+        payout.step = Step.read(in);
+        return payout;
+    }
+}

@@ -1,0 +1,94 @@
+package pay.tessaly.money.ledger;
+
+import java.math.BigInteger;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+
+/** The sums of all debits and of all credits to some accounts, in one currency. Each sum has 126 bits. */
+public final class Totals implements Encodable {
+    private static final int LOW_BITS = 63;
+    private static final int WORDS_PER_ACCOUNT = 4;
+    private static final int CREDITS = 2;
+
+    /** For each account: the low and high word of its debits, then of its credits. */
+    private final long[] words;
+
+    private Totals(int accounts) {
+        words = new long[accounts * WORDS_PER_ACCOUNT];
+    }
+
+    public static Totals ofSeller() {
+        return new Totals(Account.PER_SELLER);
+    }
+
+    public static Totals ofAllAccounts() {
+        return new Totals(Account.ALL.size());
+    }
+
+    /** Adds the entry's postings to those accounts that these totals cover. */
+    public void post(Entry entry) {
+        for (EntryKind.Move move : entry.kind().moves()) {
+            long amount = move.part().of(entry.split());
+            add(start(move.debit()), amount);
+            add(start(move.credit()) + CREDITS, amount);
+        }
+    }
+
+    public Totals add(Totals other) {
+        for (int low = 0; low < other.words.length; low += 2) {
+            add(low, other.words[low]);
+            words[low + 1] += other.words[low + 1];
+        }
+        return this;
+    }
+
+    public BigInteger debits(Account account) {
+        return sum(start(account));
+    }
+
+    public BigInteger credits(Account account) {
+        return sum(start(account) + CREDITS);
+    }
+
+    public BigInteger balance(Account account) {
+        return credits(account).subtract(debits(account));
+    }
+
+    private static int start(Account account) {
+        return account.ordinal() * WORDS_PER_ACCOUNT;
+    }
+
+    private void add(int low, long amount) {
+        if (low < words.length) {
+            long sum = words[low] + amount;
+            words[low] = sum & Long.MAX_VALUE;
+            words[low + 1] += sum >>> LOW_BITS;
+        }
+    }
+
+    private BigInteger sum(int low) {
+        return BigInteger.valueOf(words[low + 1]).shiftLeft(LOW_BITS).add(BigInteger.valueOf(words[low]));
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(words.length);
+        for (long word : words) {
+            out.number(word);
+        }
+    }
+
+    /** Fills empty totals. Accounts that were added since they were written stay zero. */
+    public Totals load(Decoder in) {
+        int count = in.count();
+        if (count > words.length) {
+            throw new MalformedException("totals of " + count + " words, expected at most " + words.length);
+        }
+        for (int i = 0; i < count; i++) {
+            words[i] = in.number();
+        }
+        return this;
+    }
+}

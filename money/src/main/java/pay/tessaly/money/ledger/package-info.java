@@ -1,0 +1,2 @@
+/** The double-entry ledger: entries, balances and payouts. */
+package pay.tessaly.money.ledger;

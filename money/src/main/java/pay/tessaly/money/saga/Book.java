@@ -1,0 +1,23 @@
+package pay.tessaly.money.saga;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+
+/**
+ * The whole state of one shard, as a deterministic state machine: the same commands and times give the same state.
+ * Its binary form holds all that isn't in the archive.
+ */
+public interface Book extends Encodable {
+    Reply apply(Decoder command, long nowMs, Effects effects);
+
+    /** The saga with this key, open or final. */
+    @Nullable
+    Saga find(String key);
+
+    void forEachOpenSaga(Consumer<Saga> action);
+
+    /** Fills an empty book from its binary form. */
+    void load(Decoder in);
+}

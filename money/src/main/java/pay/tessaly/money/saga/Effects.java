@@ -1,0 +1,15 @@
+package pay.tessaly.money.saga;
+
+/** What committed commands ask of the outside world. Only a shard's leader listens. */
+public interface Effects {
+    Effects NONE = new Effects() {};
+
+    default void opened(GatewayCall call) {}
+
+    default void settled(OperationRef ref) {}
+
+    default void changed(Saga saga) {}
+
+    /** The outbox has new entries for this ledger shard. */
+    default void queued(int ledgerShard) {}
+}

@@ -1,0 +1,14 @@
+package pay.tessaly.money.saga;
+
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** What a command gives back to its sender: a {@link Verdict}, and after {@code OK} perhaps a value. */
+@FunctionalInterface
+public interface Reply {
+    void writeReply(Encoder out);
+
+    static Reply of(Encodable value) {
+        return out -> value.write(out.choice(Verdict.OK));
+    }
+}

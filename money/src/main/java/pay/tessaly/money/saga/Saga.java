@@ -1,0 +1,37 @@
+package pay.tessaly.money.saga;
+
+import java.util.function.Consumer;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** A checkout, refund or payout. Its binary form leaves out its key, which is stored beside it. */
+public interface Saga extends Encodable, Reply {
+    /** Unique on its shard. */
+    String key();
+
+    /** Rises with every change that a client can see. */
+    int version();
+
+    boolean isFinal();
+
+    /** Lists the calls that await an outcome. A new leader finds its work this way. */
+    void forEachOpenCall(Consumer<GatewayCall> action);
+
+    @Override
+    default void writeReply(Encoder out) {
+        write(out.choice(Verdict.OK));
+    }
+
+    /** The key of a refund or payout. No id contains a slash. */
+    static String key(String owner, String id) {
+        return owner + '/' + id;
+    }
+
+    static String ownerOf(String key) {
+        return key.substring(0, key.indexOf('/'));
+    }
+
+    static String idOf(String key) {
+        return key.substring(key.indexOf('/') + 1);
+    }
+}

@@ -1,0 +1,12 @@
+package pay.tessaly.money.saga;
+
+/** The kinds of record in a shard's archive. The numbers are stored, so they never change. */
+public final class Stored {
+    public static final int CHECKOUT = 1;
+    public static final int REFUND = 2;
+    public static final int REFUNDABLE = 3;
+    public static final int PAYOUT = 4;
+    public static final int JOURNAL_ENTRY = 5;
+
+    private Stored() {}
+}

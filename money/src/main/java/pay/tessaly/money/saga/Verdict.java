@@ -1,0 +1,22 @@
+package pay.tessaly.money.saga;
+
+import java.util.List;
+import pay.tessaly.base.Encoder;
+
+/** Whether a command or query was carried out. Every value but {@code OK} means that nothing changed. */
+public enum Verdict implements Reply {
+    OK,
+    NOT_FOUND,
+    ID_REUSED,
+    ALREADY_COMPLETED,
+    ALREADY_COMPENSATED,
+    SELLER_NOT_IN_CHECKOUT,
+    BAD_CURSOR;
+
+    public static final List<Verdict> ALL = List.of(values());
+
+    @Override
+    public void writeReply(Encoder out) {
+        out.choice(this);
+    }
+}
