@@ -1,0 +1,210 @@
+package pay.tessaly.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.directory.Directory;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.directory.Membership;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Replicas;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.route.Mail;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.Storage;
+
+/** One member of a cluster. It spreads its replicas over its lanes, and gets each letter to the lane that it is for. */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int MAX_IMPORTS = 3;
+
+    private final Member self;
+    private final View view = new View();
+    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Replicas> replicas = new ArrayList<>();
+    private final Storage storage;
+    private final Membership membership;
+    private final Replicas.Shared shared;
+    private final Set<String> turnedAway = ConcurrentHashMap.newKeySet();
+
+    /** A shard keeps its lane for as long as the node runs. */
+    private final Map<Integer, Integer> laneOfShard = new ConcurrentHashMap<>();
+
+    private volatile boolean caughtUp;
+
+    /** Reads the node's data. Nothing runs until {@link #start}. */
+    public Node(NodeConfig config, Host host, Service.Factory services) {
+        self = config.self();
+        for (Loop loop : host.loops()) {
+            int index = lanes.size();
+            Mail mail = new Mail(loop, view, (address, packet) -> {
+                if (address.equals(self.address())) {
+                    receive(address, packet);
+                } else {
+                    host.network().send(index, address, packet);
+                }
+            });
+            lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
+        }
+        membership = new Membership(lanes.getFirst(), self, config.seeds(), host, this::place);
+        storage = new Storage(host, config.logSegmentBytes());
+        Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
+                ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
+                : services.create(lane, shard, archive);
+        shared = new Replicas.Shared(
+                self.name(), config.acceptDataLoss(), storage, all, new Semaphore(MAX_IMPORTS), new AtomicBoolean());
+        lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
+    }
+
+    public void start() {
+        lanes.forEach(lane -> lane.loop().execute(replicas.get(lane.index())::start));
+        lanes.getFirst().loop().execute(membership::start);
+    }
+
+    private void place() {
+        Set<Integer> onDisk = storage.unopened();
+        for (Shard shard : view.placement().shards()) {
+            if (!laneOfShard.containsKey(shard.id()) && (shard.involves(self.name()) || onDisk.contains(shard.id()))) {
+                laneOfShard.put(shard.id(), emptiestLane(shard));
+            }
+        }
+        laneOfShard.forEach((shard, lane) ->
+                lanes.get(lane).loop().execute(() -> replicas.get(lane).place(shard)));
+    }
+
+    /** Leaders cost far more than followers, so those of each kind are spread first. */
+    private int emptiestLane(Shard shard) {
+        long[] cost = new long[lanes.size()];
+        laneOfShard.forEach((id, lane) -> {
+            Shard other = view.placement().shard(id);
+            if (other.involves(self.name()) && id != Shard.DIRECTORY_ID) {
+                boolean sameKind = other.kind().equals(shard.kind());
+                cost[lane] += 1 + (sameKind ? 1L << 16 : 0) + (sameKind && rank(other) == rank(shard) ? 1L << 32 : 0);
+            }
+        });
+        return IntStream.range(0, cost.length)
+                .boxed()
+                .min(Comparator.comparingLong(lane -> cost[lane]))
+                .orElseThrow();
+    }
+
+    private int rank(Shard shard) {
+        return shard.succession().indexOf(shard.slotOf(self.name()));
+    }
+
+    /** Takes a packet from the network, on any thread. */
+    public void receive(String from, byte[] packet) {
+        Decoder in = new Decoder(packet);
+        long theirs = in.number();
+        long ours = view.clusterId();
+        boolean bothPlaced = theirs != View.NO_CLUSTER && ours != View.NO_CLUSTER;
+        if (bothPlaced && theirs != ours) {
+            if (turnedAway.add(from)) {
+                LOG.warn("the node at {} belongs to another cluster, and is turned away", from);
+            }
+            return;
+        }
+        List<List<Letter>> byLane =
+                lanes.stream().<List<Letter>>map(_ -> new ArrayList<>()).toList();
+        while (in.remaining() > 0) {
+            Letter letter = Letter.read(in);
+            if (bothPlaced || letter.type() == Letter.Type.GOSSIP) {
+                byLane.get(laneOf(letter)).add(letter);
+            }
+        }
+        for (Lane lane : lanes) {
+            List<Letter> letters = byLane.get(lane.index());
+            if (!letters.isEmpty()) {
+                lane.loop().execute(() -> letters.forEach(letter -> deliver(lane, from, letter)));
+            }
+        }
+    }
+
+    private int laneOf(Letter letter) {
+        return switch (letter.type()) {
+            case GOSSIP -> 0;
+            case ANSWER -> letter.target() % lanes.size();
+            case WRITE, READ, FETCH, PEER -> laneOfShard.getOrDefault(letter.target(), 0);
+        };
+    }
+
+    private void deliver(Lane lane, String from, Letter letter) {
+        switch (letter.type()) {
+            case GOSSIP -> membership.receive(from, letter.body());
+            case ANSWER -> lane.router().onAnswer(letter.body());
+            case WRITE, READ, FETCH, PEER -> replicas.get(lane.index()).deliver(from, letter);
+        }
+    }
+
+    /** Why this node shouldn't be sent requests, or empty if it should. */
+    public String whyNotReady() {
+        if (!isFounded()) {
+            return "the cluster hasn't been founded yet; run init";
+        }
+        if (shared.leaving().get()) {
+            return "the node is shutting down";
+        }
+        for (Shard shard : view.placement().shards()) {
+            if (shard.id() == Shard.DIRECTORY_ID) {
+                continue;
+            }
+            ReplicaStatus status = view.replicas().get(shard.id());
+            ReplicaStatus.State state = status == null ? ReplicaStatus.State.LOADING : status.state();
+            if (!caughtUp && shard.slotOf(self.name()) != Shard.NO_SLOT && state != ReplicaStatus.State.CURRENT) {
+                return "this node's replica of shard " + shard.id() + " is "
+                        + state.name().toLowerCase(Locale.ROOT);
+            }
+            if (view.liveLeader(shard.id()) == Shard.NO_SLOT) {
+                return "this node knows of no live leader of shard " + shard.id();
+            }
+        }
+        caughtUp = true;
+        return "";
+    }
+
+    /** Clients are served only from then on. */
+    public boolean isFounded() {
+        return view.hasPlacement() && view.placement().isFounded();
+    }
+
+    /** See {@link Membership#found}. */
+    public String found(Founding founding) {
+        return membership.found(founding);
+    }
+
+    /** Starts handing every shard that this node leads to a peer. Returns whether it leads none any more. */
+    public boolean leave() {
+        shared.leaving().set(true);
+        return view.replicas().values().stream().noneMatch(ReplicaStatus::leading);
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public View view() {
+        return view;
+    }
+
+    public List<Lane> lanes() {
+        return Collections.unmodifiableList(lanes);
+    }
+}

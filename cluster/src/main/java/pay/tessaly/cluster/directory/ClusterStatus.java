@@ -1,0 +1,40 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+
+/** The placement, with the replicas of each node that is alive. */
+public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>> alive) implements Encodable {
+    /** For each shard, the slot of its live leader or {@link Shard#NO_SLOT}. */
+    public int[] leaders() {
+        int[] slots = new int[placement.shards().size()];
+        Arrays.fill(slots, Shard.NO_SLOT);
+        alive.forEach((node, replicas) -> replicas.stream()
+                .filter(ReplicaStatus::leading)
+                .forEach(replica -> slots[replica.shard()] =
+                        placement.shard(replica.shard()).slotOf(node)));
+        return slots;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        placement.write(out);
+        out.list(alive.entrySet(), (node, to) -> to.text(node.getKey()).list(node.getValue(), ReplicaStatus::write));
+    }
+
+    public static ClusterStatus read(Decoder in) {
+        ClusterStatus status = new ClusterStatus(Placement.read(in), new TreeMap<>());
+        for (int left = in.count(); left > 0; left--) {
+            status.alive.put(in.text(), in.list(ReplicaStatus::read));
+        }
+        return status;
+    }
+}

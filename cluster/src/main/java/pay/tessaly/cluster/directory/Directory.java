@@ -1,0 +1,54 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.service.Tenure;
+
+/** The directory's state machine. Its state is the placement, and its one command is the next version of that. */
+public final class Directory implements Service {
+    private final Lane lane;
+    private final Consumer<Placement> onChange;
+    private @Nullable Placement committed;
+
+    public Directory(Lane lane, Consumer<Placement> onChange) {
+        this.lane = lane;
+        this.onChange = onChange;
+    }
+
+    @Override
+    public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
+        Placement next = Placement.read(command);
+        if (committed == null || next.version() == committed.version() + 1) {
+            committed = next;
+            onChange.accept(next);
+        }
+    }
+
+    /** Until its first command, that is the placement that the cluster was founded with. */
+    Placement placement() {
+        return committed == null ? lane.view().placement() : committed;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        if (committed != null) {
+            committed.write(out);
+        }
+    }
+
+    @Override
+    public void load(Decoder image) {
+        apply(image, 0, null);
+    }
+
+    @Override
+    public Tenure lead(Leader leader) {
+        return new Supervisor(lane.loop(), this, leader);
+    }
+}

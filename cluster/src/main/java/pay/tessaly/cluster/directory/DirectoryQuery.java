@@ -1,0 +1,38 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+
+/** What can be asked of the directory's leader. */
+public sealed interface DirectoryQuery extends Encodable {
+    /** Answered with each shard's leading slot plus one, or 0 if it has no live leader. */
+    record Heartbeat(Member member, List<ReplicaStatus> replicas) implements DirectoryQuery {}
+
+    /** Answered with a {@link ClusterStatus}. */
+    record Status() implements DirectoryQuery {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Heartbeat(Member member, List<ReplicaStatus> replicas) -> {
+                member.write(out.number(0));
+                out.list(replicas, ReplicaStatus::write);
+            }
+            case Status() -> out.number(1);
+        }
+    }
+
+    static DirectoryQuery read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Heartbeat(Member.read(in), in.list(ReplicaStatus::read));
+            case 1 -> new Status();
+            default -> throw MalformedException.unknown("directory query", tag);
+        };
+    }
+}

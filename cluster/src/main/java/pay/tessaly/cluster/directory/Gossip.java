@@ -1,0 +1,48 @@
+package pay.tessaly.cluster.directory;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+
+/** What nodes tell each other about the cluster itself. */
+sealed interface Gossip extends Encodable {
+    /** From a node that has a placement, or with version 0 from one that has none. */
+    record Hello(long version) implements Gossip {}
+
+    record News(Placement placement) implements Gossip {}
+
+    /** From a node without a placement, to the one that it thinks would found the cluster. */
+    record Enlist(Member member) implements Gossip {}
+
+    /** From a node without a placement: who would found the cluster, and why that hasn't happened. */
+    record Waiting(String founder, String obstacle) implements Gossip {}
+
+    record Found(Founding founding) implements Gossip {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Hello(long version) -> out.number(0).number(version);
+            case News(Placement placement) -> placement.write(out.number(1));
+            case Enlist(Member member) -> member.write(out.number(2));
+            case Waiting(String founder, String obstacle) ->
+                out.number(3).text(founder).text(obstacle);
+            case Found(Founding founding) -> founding.write(out.number(4));
+        }
+    }
+
+    static Gossip read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Hello(in.number());
+            case 1 -> new News(Placement.read(in));
+            case 2 -> new Enlist(Member.read(in));
+            case 3 -> new Waiting(in.text(), in.text());
+            case 4 -> new Found(Founding.read(in));
+            default -> throw MalformedException.unknown("gossip", tag);
+        };
+    }
+}

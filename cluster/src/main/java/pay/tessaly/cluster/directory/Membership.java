@@ -1,0 +1,162 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.store.Format;
+
+/**
+ * Keeps one node's placement up to date, and tells the directory that the node is alive. Placements spread between a
+ * few neighbours of each node, so neither the directory nor an idle node does more in a larger cluster. It runs on
+ * lane 0.
+ */
+public final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final String FILE = "node";
+    private static final long TICK_MS = 500;
+
+    /** How far ahead in the list of members each neighbour is. */
+    private static final List<Integer> NEIGHBOURS = List.of(1, 7, 43, 257);
+
+    private final Lane lane;
+    private final Member self;
+    private final List<String> seeds;
+    private final Disk disk;
+    private final Executor worker;
+    private final Runnable onChange;
+    private final Lobby lobby;
+    private long newestVersion;
+    private boolean beating;
+
+    public Membership(Lane lane, Member self, List<String> seeds, Host host, Runnable onChange) {
+        this.lane = lane;
+        this.self = self;
+        this.seeds = seeds;
+        this.disk = host.disk();
+        this.worker = host.workers().get();
+        this.onChange = onChange;
+        lobby = new Lobby(lane.loop(), self, this::send);
+        Decoder saved = Format.NODE.read(disk, FILE);
+        if (saved != null) {
+            String name = saved.text();
+            if (!name.equals(self.name())) {
+                throw new IllegalArgumentException(
+                        "the data folder belongs to the node " + name + ", not to " + self.name());
+            }
+            lane.view().adopt(Placement.read(saved));
+            newestVersion = version();
+        }
+    }
+
+    public void start() {
+        if (lane.view().hasPlacement()) {
+            onChange.run();
+        }
+        tick();
+        lane.loop().every(TICK_MS, this::tick);
+    }
+
+    private void tick() {
+        greetNeighbours();
+        if (!lane.view().hasPlacement()) {
+            lobby.tick();
+        } else if (!beating) {
+            beating = true;
+            var heartbeat = new DirectoryQuery.Heartbeat(
+                    self, List.copyOf(lane.view().replicas().values()));
+            lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> {
+                beating = false;
+                if (answer instanceof Answer.Ok ok) {
+                    lane.view().report(ok.body().list(in -> in.count() - 1));
+                }
+            });
+        }
+    }
+
+    private void greetNeighbours() {
+        List<String> members = lane.view().hasPlacement()
+                ? lane.view().placement().members().stream()
+                        .map(Member::address)
+                        .toList()
+                : List.of();
+        int own = members.indexOf(self.address());
+        Stream<String> neighbours = own < 0
+                ? seeds.stream()
+                : NEIGHBOURS.stream().map(ahead -> members.get((own + ahead) % members.size()));
+        neighbours.distinct().forEach(address -> send(address, new Gossip.Hello(version())));
+    }
+
+    public void receive(String from, Decoder letter) {
+        Gossip gossip = Gossip.read(letter);
+        if (gossip instanceof Gossip.News(Placement placement)) {
+            offer(placement);
+        } else if (gossip instanceof Gossip.Hello(long version) && version > newestVersion) {
+            send(from, new Gossip.Hello(version()));
+        } else if (lane.view().hasPlacement()) {
+            if ((gossip instanceof Gossip.Hello(long version) ? version : 0) < version()) {
+                send(from, new Gossip.News(lane.view().placement()));
+            }
+        } else if (newestVersion == 0) {
+            receiveInLobby(from, gossip);
+        }
+    }
+
+    private void receiveInLobby(String from, Gossip gossip) {
+        switch (gossip) {
+            case Gossip.Hello _, Gossip.News _ -> lobby.greet(from);
+            case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
+            case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
+            case Gossip.Found(Founding founding) -> {
+                Placement first = lobby.onFound(from, founding);
+                if (first != null) {
+                    offer(first);
+                }
+            }
+        }
+    }
+
+    /** Follows this placement if it is the newest so far, once it is saved. */
+    public void offer(Placement placement) {
+        if (placement.version() <= newestVersion) {
+            return;
+        }
+        newestVersion = placement.version();
+        worker.execute(() -> {
+            Encoder saved = new Encoder().text(self.name());
+            placement.write(saved);
+            Format.NODE.write(disk, FILE, saved);
+            lane.loop().execute(() -> {
+                LOG.info("following placement {} of the cluster {}", placement.version(), placement.clusterName());
+                lane.view().adopt(placement);
+                onChange.run();
+                greetNeighbours();
+            });
+        });
+    }
+
+    /** Asks for a cluster to be founded, and says what stood in the way of the last request. Any thread may call it. */
+    public String found(Founding founding) {
+        lane.loop().execute(() -> lobby.ask(founding));
+        return lobby.obstacle();
+    }
+
+    private long version() {
+        return lane.view().hasPlacement() ? lane.view().placement().version() : 0;
+    }
+
+    private void send(String address, Gossip gossip) {
+        lane.mail().send(address, Letter.Type.GOSSIP, 0, gossip);
+    }
+}

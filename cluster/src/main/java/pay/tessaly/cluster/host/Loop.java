@@ -1,0 +1,24 @@
+package pay.tessaly.cluster.host;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** One thread that never blocks, with its clocks and randomness. Only {@link #execute} may be called from others. */
+public interface Loop extends Executor {
+    /** A clock that never jumps, and means nothing on another node. */
+    long nowMs();
+
+    /** The time of day. It may jump, so it is for showing and for timeouts, never for safety. */
+    long wallMs();
+
+    void schedule(long delayMs, Runnable task);
+
+    RandomGenerator random();
+
+    default void every(long periodMs, Runnable task) {
+        schedule(periodMs, () -> {
+            task.run();
+            every(periodMs, task);
+        });
+    }
+}

@@ -1,0 +1,10 @@
+package pay.tessaly.cluster.host;
+
+/** Carries packets to other nodes. It may lose, delay or reorder them, but never alters or repeats one. */
+@FunctionalInterface
+public interface Network {
+    int MAX_PACKET_BYTES = 32 << 20;
+
+    /** Called on the loop with this number. */
+    void send(int loop, String address, byte[] packet);
+}

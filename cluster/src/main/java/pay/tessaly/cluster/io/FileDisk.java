@@ -1,0 +1,222 @@
+package pay.tessaly.cluster.io;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+
+/** A data folder on a real file system, locked against other processes. */
+public final class FileDisk implements Disk {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final long FULL_BYTES = 1 << 20;
+    private static final long SECOND_NS = 1_000_000_000;
+
+    /** The JDK copies a write through a native buffer of its size, and keeps that buffer for the thread. */
+    private static final int MAX_WRITE_BYTES = 1 << 20;
+
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    private final Path root;
+    private final FileStore volume;
+
+    @SuppressWarnings("UnusedVariable") // The lock lasts only as long as something refers to it.
+    private final FileLock lock;
+
+    private volatile long freeBytes;
+    private volatile long freeBytesAtNs = System.nanoTime() - 2 * SECOND_NS;
+
+    public FileDisk(Path folder) {
+        root = folder.toAbsolutePath();
+        makeFolders(root);
+        volume = io(() -> Files.getFileStore(root));
+        FileLock taken =
+                io(() -> FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+                        .tryLock());
+        if (taken == null) {
+            throw new IllegalArgumentException("another process is using the data folder " + root);
+        }
+        lock = taken;
+    }
+
+    @Override
+    public File open(String name) {
+        Path path = root.resolve(name);
+        FileChannel channel = whenRoom(() -> {
+            makeFolders(folderOf(path));
+            return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        });
+        syncFolder(folderOf(path));
+        return new OpenFile(channel);
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        return Files.exists(root.resolve(name)) ? io(() -> Files.readAllBytes(root.resolve(name))) : null;
+    }
+
+    @Override
+    public void replace(String name, byte[] content) {
+        File draft = open(name + ".new");
+        draft.truncate(0);
+        draft.write(0, content, content.length);
+        draft.sync();
+        draft.close();
+        io(() -> Files.move(root.resolve(name + ".new"), root.resolve(name), StandardCopyOption.ATOMIC_MOVE));
+        syncFolder(folderOf(root.resolve(name)));
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        String[] names = root.resolve(folder).toFile().list();
+        return names == null ? List.of() : List.of(names);
+    }
+
+    @Override
+    public void delete(String name) {
+        list(name).forEach(child -> delete(name + '/' + child));
+        if (io(() -> Files.deleteIfExists(root.resolve(name)))) {
+            syncFolder(folderOf(root.resolve(name)));
+        }
+    }
+
+    /** An index is made from its history, so one that won't open is simply made again. */
+    @Override
+    public Index openIndex(String folder) {
+        try {
+            return new RocksIndex(root.resolve(folder));
+        } catch (CorruptException damage) {
+            LOG.warn("{}; it is rebuilt from the history", damage.getMessage());
+            delete(folder);
+            return new RocksIndex(root.resolve(folder));
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        if (System.nanoTime() - freeBytesAtNs > SECOND_NS) {
+            freeBytes = io(volume::getUsableSpace);
+            freeBytesAtNs = System.nanoTime();
+        }
+        return freeBytes;
+    }
+
+    static void waitForRoom() {
+        LOG.warn("the disk is full; waiting for room");
+        LockSupport.parkNanos(SECOND_NS);
+    }
+
+    private <T> T whenRoom(Io<T> write) {
+        while (true) {
+            try {
+                return io(write);
+            } catch (UncheckedIOException failure) {
+                if (io(volume::getUsableSpace) > FULL_BYTES
+                        && !String.valueOf(failure.getMessage()).contains("No space left")) {
+                    throw failure;
+                }
+                waitForRoom();
+            }
+        }
+    }
+
+    private static void makeFolders(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            makeFolders(folderOf(folder));
+            io(() -> Files.createDirectories(folder));
+            syncFolder(folderOf(folder));
+        }
+    }
+
+    private static Path folderOf(Path path) {
+        return requireNonNull(path.getParent());
+    }
+
+    private static void syncFolder(Path folder) {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static <T> T io(Io<T> action) {
+        try {
+            return action.run();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private final class OpenFile implements File {
+        private final FileChannel channel;
+
+        OpenFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long size() {
+            return io(channel::size);
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            ByteBuffer buffer = ByteBuffer.allocate(length);
+            int got = 0;
+            while (buffer.hasRemaining() && got >= 0) {
+                got = io(() -> channel.read(buffer, position + buffer.position()));
+            }
+            return buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
+        }
+
+        @Override
+        public void write(long position, byte[] bytes, int length) {
+            int written = 0;
+            while (written < length) {
+                int from = written;
+                written += whenRoom(() -> channel.write(
+                        ByteBuffer.wrap(bytes, from, Math.min(length - from, MAX_WRITE_BYTES)), position + from));
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            io(() -> channel.truncate(size));
+        }
+
+        /** Never tried twice: after a failure the kernel may have dropped the pages, and would report success. */
+        @Override
+        public void sync() {
+            io(() -> {
+                channel.force(false);
+                return channel;
+            });
+        }
+
+        @Override
+        public void close() {
+            io(() -> {
+                channel.close();
+                return channel;
+            });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package pay.tessaly.cluster.io;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+
+/**
+ * Has both ends of a connection prove that they know the cluster's secret, before any packet passes. Each sends a
+ * nonce, then its address with a signature over that, the other's nonce and its own side.
+ */
+final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+    static final int MAX_FRAME_BYTES = 1024;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int PROTOCOL_VERSION = 1;
+    private static final long TIMEOUT_S = 10;
+
+    private final SecretKeySpec secret;
+    private final String ownAddress;
+    private final boolean dialled;
+    private final BiConsumer<Channel, String> onProven;
+    private final byte[] nonce = new byte[16];
+    private boolean answered;
+
+    Handshake(SecretKeySpec secret, String ownAddress, boolean dialled, BiConsumer<Channel, String> onProven) {
+        this.secret = secret;
+        this.ownAddress = ownAddress;
+        this.dialled = dialled;
+        this.onProven = onProven;
+        RANDOM.nextBytes(nonce);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        send(context, new Encoder().number(PROTOCOL_VERSION).bytes(nonce));
+        context.executor()
+                .schedule(
+                        () -> {
+                            if (!context.isRemoved()) {
+                                context.close();
+                            }
+                        },
+                        TIMEOUT_S,
+                        TimeUnit.SECONDS);
+        context.fireChannelActive();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws GeneralSecurityException {
+        Decoder in = new Decoder(ByteBufUtil.getBytes(frame));
+        if (!answered) {
+            answered = true;
+            long version = in.number();
+            if (version != PROTOCOL_VERSION) {
+                throw new MalformedException("it speaks protocol " + version + ", not " + PROTOCOL_VERSION);
+            }
+            send(context, new Encoder().text(ownAddress).bytes(sign(dialled, in.bytes(), ownAddress)));
+            return;
+        }
+        String address = in.text();
+        if (!MessageDigest.isEqual(in.bytes(), sign(!dialled, nonce, address))) {
+            throw new GeneralSecurityException("its TPAY_CLUSTER_SECRET differs");
+        }
+        context.pipeline().remove(this);
+        onProven.accept(context.channel(), address);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("the node at {} is turned away: {}", context.channel().remoteAddress(), cause.getMessage());
+        }
+        context.close();
+    }
+
+    private byte[] sign(boolean byDialler, byte[] challenge, String address) throws GeneralSecurityException {
+        Mac mac = Mac.getInstance(secret.getAlgorithm());
+        mac.init(secret);
+        return mac.doFinal(
+                new Encoder().flag(byDialler).bytes(challenge).text(address).toBytes());
+    }
+
+    private static void send(ChannelHandlerContext context, Encoder frame) {
+        context.writeAndFlush(Unpooled.wrappedBuffer(frame.toBytes()));
+    }
+}

@@ -1,0 +1,43 @@
+package pay.tessaly.cluster.io;
+
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import pay.tessaly.cluster.host.Loop;
+
+/** A {@link Loop} on a Netty event loop, so that sockets and shards share their threads. */
+public final class NettyLoop implements Loop {
+    private final EventLoop loop;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+    public NettyLoop(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(() -> Fatal.runOrHalt(task));
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+        loop.schedule(() -> Fatal.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public long nowMs() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+}

@@ -1,0 +1,186 @@
+package pay.tessaly.cluster.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.host.Network;
+
+/** TCP between nodes. Each loop dials a peer when it first has a packet for it, and packets flow only that way. */
+public final class PeerNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final String FRAMES = "frames";
+    private static final int LENGTH_BYTES = 4;
+    private static final long REDIAL_MS = 100;
+    private static final int DIAL_TIMEOUT_MS = 5000;
+
+    /** Without this, TCP's back-off would keep a connection silent long after a partition has healed. */
+    private static final int UNACKNOWLEDGED_MS = 5000;
+
+    private static final int IDLE_S = 600;
+
+    /** Beyond these, packets are dropped. Whoever needs an answer asks again. */
+    private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+    private static final int MAX_PACKETS_WHILE_DIALLING = 64;
+
+    private static final class Link {
+        final List<byte[]> waiting = new ArrayList<>();
+
+        @Nullable
+        Channel proven;
+    }
+
+    private final List<EventLoop> loops;
+    private final String ownAddress;
+    private final SecretKeySpec secret;
+    private final List<Map<String, Link>> linksByLoop;
+
+    public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret) {
+        this.loops = loops;
+        this.ownAddress = ownAddress;
+        this.secret = new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256");
+        linksByLoop =
+                loops.stream().<Map<String, Link>>map(_ -> new HashMap<>()).toList();
+    }
+
+    /** Reads {@code HOST:PORT}, without looking the host up. */
+    public static InetSocketAddress parse(String address) {
+        URI uri = URI.create("tcp://" + address);
+        if (uri.getHost() == null || uri.getPort() < 0) {
+            throw new IllegalArgumentException("expected HOST:PORT, found " + address);
+        }
+        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+
+    public void listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
+        var bound = new ServerBootstrap()
+                .group(group)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(pipeline(false, (channel, from) -> {
+                    channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
+                    channel.pipeline().addLast(new Packets(packet -> receiver.accept(from, packet)));
+                }))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalArgumentException(
+                    "can't listen on " + address + ": " + bound.cause().getMessage());
+        }
+    }
+
+    @Override
+    public void send(int loop, String address, byte[] packet) {
+        Link link = linksByLoop.get(loop).computeIfAbsent(address, _ -> dial(loop, address));
+        if (link.proven == null) {
+            if (link.waiting.size() < MAX_PACKETS_WHILE_DIALLING) {
+                link.waiting.add(packet);
+            }
+        } else if (link.proven.isWritable()) {
+            link.proven.writeAndFlush(Unpooled.wrappedBuffer(packet), link.proven.voidPromise());
+        }
+    }
+
+    private Link dial(int loop, String address) {
+        Link link = new Link();
+        Channel dialled = new Bootstrap()
+                .group(loops.get(loop))
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
+                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
+                .option(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
+                .handler(pipeline(true, (channel, _) -> {
+                    channel.pipeline().addLast(new Packets(_ -> channel.close()));
+                    link.proven = channel;
+                    link.waiting.forEach(packet -> send(loop, address, packet));
+                    link.waiting.clear();
+                }))
+                .connect(parse(address))
+                .channel();
+        dialled.closeFuture()
+                .addListener(_ -> loops.get(loop)
+                        .schedule(() -> linksByLoop.get(loop).remove(address), REDIAL_MS, TimeUnit.MILLISECONDS));
+        return link;
+    }
+
+    private ChannelInitializer<Channel> pipeline(boolean dialled, BiConsumer<Channel, String> onProven) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.pipeline()
+                        .addLast(
+                                new IdleStateHandler(0, 0, dialled ? IDLE_S : 2 * IDLE_S),
+                                new LengthFieldPrepender(LENGTH_BYTES))
+                        .addLast(FRAMES, frames(Handshake.MAX_FRAME_BYTES))
+                        .addLast(new Handshake(secret, ownAddress, dialled, onProven));
+            }
+        };
+    }
+
+    private static LengthFieldBasedFrameDecoder frames(int maxBytes) {
+        return new LengthFieldBasedFrameDecoder(maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    }
+
+    private static final class Packets extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Consumer<byte[]> receiver;
+
+        Packets(Consumer<byte[]> receiver) {
+            this.receiver = receiver;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            receiver.accept(ByteBufUtil.getBytes(frame));
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof IdleStateEvent) {
+                context.close();
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                LOG.warn("closing the connection with {}", context.channel().remoteAddress(), cause);
+            }
+            context.close();
+        }
+    }
+}

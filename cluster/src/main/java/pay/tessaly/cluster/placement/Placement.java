@@ -1,0 +1,99 @@
+package pay.tessaly.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+
+/** The cluster's members and shards at one version. Immutable. */
+public final class Placement implements Encodable {
+    private final long clusterId;
+    private final long version;
+    private final boolean founded;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private final List<Shard> shards;
+    private final Map<String, List<Shard>> byKind;
+
+    /**
+     * @param founded whether every shard has had a leader. Before that no client is served, so an empty replica has lost nothing
+     * @param shards in the order of their ids, from 0
+     */
+    public Placement(long clusterId, long version, boolean founded, Collection<Member> members, List<Shard> shards) {
+        this.clusterId = clusterId;
+        this.version = version;
+        this.founded = founded;
+        members.forEach(member -> this.members.put(member.name(), member));
+        this.shards = List.copyOf(shards);
+        byKind = shards.stream().collect(Collectors.groupingBy(Shard::kind));
+    }
+
+    public long clusterId() {
+        return clusterId;
+    }
+
+    /** The id as people and the gateway see it. */
+    public String clusterName() {
+        return Long.toString(clusterId, Character.MAX_RADIX);
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public boolean isFounded() {
+        return founded;
+    }
+
+    public Collection<Member> members() {
+        return Collections.unmodifiableCollection(members.values());
+    }
+
+    public @Nullable Member member(String name) {
+        return members.get(name);
+    }
+
+    public List<Shard> shards() {
+        return shards;
+    }
+
+    public List<Shard> shards(String kind) {
+        return byKind.getOrDefault(kind, List.of());
+    }
+
+    public Shard shard(int id) {
+        return shards.get(id);
+    }
+
+    /** The shard of this kind that owns an id. */
+    public Shard owner(String kind, String id) {
+        List<Shard> candidates = shards(kind);
+        return candidates.get(HashRange.of(id, candidates.size()));
+    }
+
+    public String address(int shard, int slot) {
+        return requireNonNull(members.get(shard(shard).seats().get(slot).node()))
+                .address();
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(clusterId)
+                .number(version)
+                .flag(founded)
+                .list(members.values(), Member::write)
+                .list(shards, Shard::write);
+    }
+
+    public static Placement read(Decoder in) {
+        return new Placement(in.number(), in.number(), in.flag(), in.list(Member::read), in.list(Shard::read));
+    }
+}

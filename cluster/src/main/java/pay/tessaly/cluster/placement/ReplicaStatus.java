@@ -1,0 +1,35 @@
+package pay.tessaly.cluster.placement;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** How one node's copy of a shard is doing. */
+public record ReplicaStatus(int shard, State state, int epoch, boolean leading) implements Encodable {
+    public enum State {
+        LOADING,
+        /** It may not vote or store anything until both peers have told it how far their logs go. */
+        WAITING_FOR_PEERS,
+        /** It and a peer have both lost data, so the shard can't be sure that it has everything. */
+        HALTED,
+        CATCHING_UP,
+        CURRENT,
+        /** The first half of a move: it has no seat yet. */
+        COPYING,
+        COPIED,
+        /** Its seat has gone to another node. */
+        RETIRED;
+
+        static final List<State> ALL = List.of(values());
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(shard).choice(state).number(epoch).flag(leading);
+    }
+
+    public static ReplicaStatus read(Decoder in) {
+        return new ReplicaStatus(in.count(), in.choice(State.ALL), in.count(), in.flag());
+    }
+}

@@ -1,0 +1,81 @@
+package pay.tessaly.cluster.placement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * Where one Raft group lives. Its members are always slots 0, 1 and 2; a replica moves by giving its slot to another
+ * node under a higher epoch.
+ *
+ * @param index its number among the shards of its kind, which decides its range of hashes
+ * @param preferred the slot that should lead
+ */
+public record Shard(
+        int id,
+        String kind,
+        int index,
+        List<Seat> seats,
+        int preferred,
+        @Nullable Move move) implements Encodable {
+    public static final int SLOTS = 3;
+    public static final int NO_SLOT = -1;
+    public static final int DIRECTORY_ID = 0;
+    public static final String DIRECTORY_KIND = "directory";
+
+    /** Epochs start at 1. */
+    public record Seat(String node, int epoch) {}
+
+    /**
+     * First {@code to} copies the shard while {@code from} still has the seat. Then the seat is switched, and
+     * {@code from} keeps its data until the move is cleared.
+     */
+    public record Move(int slot, String from, String to) {}
+
+    public int slotOf(String node) {
+        int slot = SLOTS - 1;
+        while (slot > NO_SLOT && !seats.get(slot).node.equals(node)) {
+            slot--;
+        }
+        return slot;
+    }
+
+    /** Whether this node has, or should get, a copy of the shard. */
+    public boolean involves(String node) {
+        return slotOf(node) != NO_SLOT || (move != null && (move.from.equals(node) || move.to.equals(node)));
+    }
+
+    public boolean isMovingTo(String node) {
+        return move != null && move.to.equals(node);
+    }
+
+    /** The slots in the order in which they should lead. It varies, so that a dead node's shards go to both peers. */
+    public List<Integer> succession() {
+        int step = 1 + index / SLOTS % 2;
+        return List.of(preferred, (preferred + step) % SLOTS, (preferred + 2 * step) % SLOTS);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(id)
+                .text(kind)
+                .number(index)
+                .list(seats, (seat, to) -> to.text(seat.node).number(seat.epoch));
+        out.number(preferred).flag(move != null);
+        if (move != null) {
+            out.number(move.slot).text(move.from).text(move.to);
+        }
+    }
+
+    static Shard read(Decoder in) {
+        return new Shard(
+                in.count(),
+                in.text(),
+                in.count(),
+                in.list(from -> new Seat(from.text(), from.count())),
+                in.count(),
+                in.flag() ? new Move(in.count(), in.text(), in.text()) : null);
+    }
+}

@@ -1,0 +1,328 @@
+package pay.tessaly.cluster.raft;
+
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * One replica's part in its Raft group.
+ *
+ * <p>The disk never blocks the loop. Instead, nothing that vouches for the log leaves before the log is durable, and a
+ * leader hears an acknowledgement only once its own copy is durable too. So a leader writes while its followers do,
+ * and a commit still means two synced copies.
+ */
+public final class Consensus {
+    private static final long HEARTBEAT_TIMEOUT_MS = 800;
+
+    /** A follower helps elect nobody for the heartbeat timeout after it last heard its leader. The rest is slack. */
+    public static final long LEASE_MS = 600;
+
+    /** How much later each slot in the line of succession stands for election. */
+    private static final long TURN_MS = 250;
+
+    /** The leader steps back one entry a round trip. A follower that still fails after this long copies the state. */
+    private static final long MAX_FAILING_MS = 300;
+
+    private static final long MAX_LAG_ENTRIES = 4;
+    private static final byte[] NO_COMMANDS = {};
+    private static final RaftConfig CONFIG = RaftConfig.newBuilder()
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
+            .setLeaderElectionTimeoutMillis(150 * Tasks.SPEED_UP)
+            .setMaxPendingLogEntryCount(1000)
+            .setAppendEntriesRequestBatchSize(32)
+            .setCommitCountToTakeSnapshot(2048)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .setRaftNodeReportPublishPeriodSecs(3600)
+            .build();
+
+    /** The replica around this member. */
+    public interface Owner {
+        void send(int slot, Encodable message);
+
+        void apply(LogItem committed);
+
+        /** The term or the leader has changed. */
+        void leaderChanged();
+
+        /** The log alone can't bring this replica up to date; it needs this slot's state. */
+        void fellBehind(int leaderSlot);
+
+        /** Whether a log that ends here has all that this replica may have acknowledged before it started. */
+        boolean isTrusted(LogPosition last);
+
+        List<Integer> succession();
+    }
+
+    private final int slot;
+    private final RaftEndpoint self;
+    private final Loop loop;
+    private final ShardLog log;
+    private final Owner owner;
+    private final Tasks tasks;
+    private final RaftNode node;
+    private final long startedMs;
+    private final long[] acknowledged = new long[Shard.SLOTS];
+    private final long[] heardMs = new long[Shard.SLOTS];
+    private int lastLeader = Shard.NO_SLOT;
+    private long leaderSeenMs;
+    private long appendedMs;
+    private long leaderCommitIndex = Long.MAX_VALUE;
+
+    public Consensus(int slot, Loop loop, ShardLog log, Owner owner) {
+        this.slot = slot;
+        this.self = Slot.ALL.get(slot);
+        this.loop = loop;
+        this.log = log;
+        this.owner = owner;
+        startedMs = loop.nowMs();
+        appendedMs = startedMs;
+        leaderSeenMs = startedMs + LEASE_MS;
+        tasks = new Tasks(loop);
+        LogAdapter store = new LogAdapter(log);
+        Callbacks callbacks = new Callbacks();
+        node = RaftNode.newBuilder()
+                .setGroupId(Messages.GROUP)
+                .setRestoredState(store.restore(self))
+                .setConfig(CONFIG)
+                .setExecutor(tasks)
+                .setClock(tasks)
+                .setRandom(new Random(loop.random().nextLong()))
+                .setStore(store)
+                .setTransport(callbacks)
+                .setStateMachine(callbacks)
+                .setRaftNodeReportListener(report -> guarded(() -> onReport(report.getReason())))
+                .build();
+    }
+
+    public void start() {
+        node.start();
+    }
+
+    public void stop() {
+        tasks.stop();
+    }
+
+    /** The slot that leads as far as this replica knows, or {@link Shard#NO_SLOT}. */
+    public int leader() {
+        return Slot.of(node.getTerm().getLeaderEndpoint());
+    }
+
+    public boolean isLeader() {
+        return leader() == slot;
+    }
+
+    /** Whether it leads, or has applied nearly all that its leader last said was committed. */
+    public boolean isCurrent() {
+        return isLeader()
+                || (leader() != Shard.NO_SLOT && log.applied().index() + MAX_LAG_ENTRIES >= leaderCommitIndex);
+    }
+
+    /** For a leader: whether this follower is alive and has nearly the whole log. */
+    public boolean isCurrent(int follower) {
+        return loop.nowMs() - heardMs[follower] < LEASE_MS / 2
+                && acknowledged[follower] > 0
+                && acknowledged[follower] + MAX_LAG_ENTRIES >= log.last().index();
+    }
+
+    /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
+    public void replicate(byte[] batch) {
+        node.replicate(batch);
+    }
+
+    /** Runs the task once a majority has confirmed this leader, or never. */
+    public void confirm(Runnable task) {
+        node.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+    }
+
+    /**
+     * If the successor doesn't take over, this leader commits an empty entry. That starts its next tenure, and leaves
+     * the successor's log too short to win with if the request reaches it late.
+     */
+    public void handOver(int successor) {
+        int term = log.term();
+        node.transferLeadership(Slot.ALL.get(successor))
+                .whenComplete((_, _) -> loop.execute(() -> {
+                    if (isLeader() && log.term() == term) {
+                        replicate(NO_COMMANDS);
+                    }
+                }));
+    }
+
+    public void receive(int from, Decoder in) {
+        RaftMessage message = Messages.read(Slot.ALL.get(from), in);
+        switch (message) {
+            case AppendEntriesRequest request -> {
+                leaderCommitIndex = request.getTerm() >= log.term() ? request.getCommitIndex() : leaderCommitIndex;
+                node.handle(request);
+            }
+            case AppendEntriesSuccessResponse response -> log.whenDurable(() -> onAppended(from, response));
+            case InstallSnapshotRequest request -> onSnapshot(from, request);
+            case PreVoteRequest request ->
+                handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case VoteRequest request ->
+                handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
+            case PreVoteResponse response when response.isGranted() -> handleIfMayElect(response, log.last());
+            // The library ignores a higher term here, and two replicas could then refuse each other for ever.
+            case PreVoteResponse response
+            when response.getTerm() > log.term() + 1 ->
+                node.handle(Messages.vote(self, response.getTerm(), LogPosition.EMPTY, false));
+            default -> node.handle(message);
+        }
+    }
+
+    /** A replica that has just started may have renewed a lease right before, so it lets that run out first. */
+    private void handleIfMayElect(RaftMessage message, LogPosition candidate) {
+        if (loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS && owner.isTrusted(candidate)) {
+            node.handle(message);
+        }
+    }
+
+    private void onAppended(int from, AppendEntriesSuccessResponse response) {
+        if (response.getTerm() == log.term()) {
+            acknowledged[from] = response.getLastLogIndex();
+            heardMs[from] = loop.nowMs();
+        }
+        node.handle(response);
+    }
+
+    /** The library takes the request as a heartbeat, and commits up to it if the log matches. The answer is ours. */
+    private void onSnapshot(int from, InstallSnapshotRequest request) {
+        node.handle(request);
+        if (tasks.isStopped() || request.getTerm() != log.term()) {
+            return;
+        }
+        long query = request.getQuerySequenceNumber();
+        if (log.applied().index() >= request.getSnapshotIndex()) {
+            send(
+                    from,
+                    Messages.appended(
+                            self, log.term(), log.applied().index(), query, request.getFlowControlSequenceNumber()));
+        } else {
+            leaderCommitIndex = Long.MAX_VALUE;
+            send(from, Messages.notAppended(self, log.term(), 0, query, 0));
+            owner.fellBehind(from);
+        }
+    }
+
+    private void onReport(RaftNodeReportReason reason) {
+        if (reason != RaftNodeReportReason.ROLE_CHANGE) {
+            return;
+        }
+        if (leader() != Shard.NO_SLOT) {
+            lastLeader = leader();
+            appendedMs = loop.nowMs();
+        }
+        leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
+        owner.leaderChanged();
+    }
+
+    private void send(int to, RaftMessage message) {
+        Runnable send = () -> {
+            if (!tasks.isStopped()) {
+                owner.send(to, out -> Messages.write(message, out));
+            }
+        };
+        switch (message) {
+            case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
+            case InstallSnapshotResponse _ -> {}
+            case PreVoteRequest _ when !isMyTurn() -> {}
+            default -> log.whenDurable(send);
+        }
+        if (message instanceof AppendEntriesSuccessResponse) {
+            appendedMs = loop.nowMs();
+        } else if (message instanceof AppendEntriesFailureResponse
+                && to == leader()
+                && loop.nowMs() - appendedMs > MAX_FAILING_MS) {
+            // This also covers a wiped follower, whose old match index the library never lowers.
+            owner.fellBehind(to);
+        }
+    }
+
+    private boolean isMyTurn() {
+        long ahead = owner.succession().stream()
+                .takeWhile(other -> other != slot)
+                .filter(other -> other != lastLeader)
+                .count();
+        return loop.nowMs() - leaderSeenMs >= ahead * TURN_MS;
+    }
+
+    private void guarded(Runnable callback) {
+        try {
+            if (!tasks.isStopped()) {
+                callback.run();
+            }
+        } catch (RuntimeException | Error failure) {
+            tasks.fail(failure);
+        }
+    }
+
+    private final class Callbacks implements Transport, StateMachine {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            if (!target.equals(self)) {
+                guarded(() -> Consensus.this.send(Slot.of(target), message));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+
+        @Override
+        public Object runOperation(long index, Object operation) {
+            guarded(
+                    operation instanceof Runnable confirmed
+                            ? confirmed
+                            : () -> {
+                                LogItem item = log.applyNext();
+                                Invariant.check(
+                                        item.position().index() == index && item.batch() == operation,
+                                        "the library's log is the stored one");
+                                owner.apply(item);
+                            });
+            return operation;
+        }
+
+        @Override
+        public void takeSnapshot(long index, Consumer<Object> chunks) {
+            chunks.accept(LogAdapter.MARKER);
+        }
+
+        @Override
+        public void installSnapshot(long index, List<Object> chunks) {}
+
+        @Override
+        public Object getNewTermOperation() {
+            return NO_COMMANDS;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package pay.tessaly.cluster.raft;
+
+import io.microraft.executor.RaftNodeExecutor;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import pay.tessaly.cluster.host.Loop;
+
+/** Runs MicroRaft's tasks on a loop, with a clock ten times as fast, because its heartbeats are set in whole seconds. */
+final class Tasks extends Clock implements RaftNodeExecutor {
+    static final int SPEED_UP = 10;
+
+    /** The library takes time 0 to mean long ago. */
+    private static final long FIRST_MS = 1_000_000;
+
+    private final Loop loop;
+    private final long startedMs;
+    private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+    private boolean running;
+    private boolean stopped;
+
+    Tasks(Loop loop) {
+        this.loop = loop;
+        startedMs = loop.nowMs();
+    }
+
+    /** Runs the task now, or right after the one that is running. */
+    @Override
+    public void execute(Runnable task) {
+        queue.add(task);
+        if (running) {
+            return;
+        }
+        running = true;
+        try {
+            while (!queue.isEmpty() && !stopped) {
+                queue.remove().run();
+            }
+        } catch (RuntimeException | Error failure) {
+            fail(failure);
+        }
+        queue.clear();
+        running = false;
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        execute(task);
+    }
+
+    /** The jitter keeps two candidates from splitting the vote again and again. */
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long delayMs = unit.toMillis(delay) / SPEED_UP;
+        loop.schedule(delayMs + loop.random().nextLong(delayMs / 4 + 1), () -> execute(task));
+    }
+
+    /** The library logs and ignores what its callbacks throw, so a failure is thrown again outside it. */
+    void fail(Throwable failure) {
+        stop();
+        loop.execute(() -> {
+            throw new IllegalStateException("a replica failed", failure);
+        });
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    @Override
+    public long millis() {
+        return FIRST_MS + (loop.nowMs() - startedMs) * SPEED_UP;
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(millis());
+    }
+
+    @Override
+    public ZoneId getZone() {
+        return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+        return this;
+    }
+}

@@ -1,0 +1,60 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Service;
+
+/** Commands that commit as one log entry, after the leader's time of day, and the callers who wait for them. */
+final class Batch {
+    private static final int FULL_BYTES = 256 << 10;
+
+    final long startedMs;
+    private final Encoder commands = new Encoder(1024);
+    private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
+
+    Batch(long startedMs) {
+        this.startedMs = startedMs;
+    }
+
+    void add(Encodable command, @Nullable Consumer<Answer> reply) {
+        commands.bytes(command.toBytes());
+        replies.add(reply);
+    }
+
+    boolean isFull() {
+        return commands.size() >= FULL_BYTES;
+    }
+
+    byte[] seal(long timeMs) {
+        return new Encoder(commands.size() + 10).number(timeMs).raw(commands).toBytes();
+    }
+
+    void answerAll(Answer answer) {
+        replies.stream().filter(Objects::nonNull).forEach(reply -> reply.accept(answer));
+    }
+
+    /** @param own the batch that these bytes were sealed from, if this replica did that and still leads */
+    static void apply(byte[] sealed, Service service, @Nullable Batch own) {
+        if (sealed.length == 0) {
+            return;
+        }
+        Decoder in = new Decoder(sealed);
+        long timeMs = in.number();
+        Encoder result = new Encoder();
+        for (int i = 0; in.remaining() > 0; i++) {
+            Consumer<Answer> reply = own == null ? null : own.replies.get(i);
+            service.apply(in.nested(), timeMs, reply == null ? null : result.clear());
+            if (own != null && reply != null) {
+                own.replies.set(i, null);
+                reply.accept(new Answer.Ok(result.toBytes()));
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.ShardStore;
+import pay.tessaly.cluster.store.Snapshot;
+
+/** Serves a replica's state to an {@link Import}, a piece at a time. Only committed state is ever served. */
+final class Export {
+    static final int PIECE_BYTES = 512 << 10;
+    static final int HISTORY = 0;
+    static final int SNAPSHOT = 1;
+    static final int IMAGE = 2;
+
+    private static final long KEEP_UNUSED_MS = 10_000;
+
+    private final Loop loop;
+    private final ShardStore store;
+
+    /** By the index that each is as of. There is one for each replica that is copying from here. */
+    private final Map<Long, Snapshot> snapshots = new HashMap<>();
+
+    private long usedMs;
+
+    Export(Loop loop, ShardStore store) {
+        this.loop = loop;
+        this.store = store;
+    }
+
+    void serve(Decoder request, Service service, Consumer<Answer> reply) {
+        usedMs = loop.nowMs();
+        int type = request.count();
+        switch (type) {
+            case HISTORY ->
+                store.readHistory(request.number(), PIECE_BYTES, records -> reply.accept(new Answer.Ok(records)));
+            case SNAPSHOT -> {
+                if (snapshots.size() >= Shard.SLOTS) {
+                    snapshots.remove(Collections.min(snapshots.keySet()));
+                }
+                Snapshot snapshot =
+                        snapshots.computeIfAbsent(store.log().applied().index(), _ -> store.snapshot(service));
+                reply.accept(Answer.ok(out -> snapshot.applied()
+                        .write(out.number(snapshot.historyEnd()).number(snapshot.image().length))));
+            }
+            case IMAGE -> {
+                Snapshot snapshot = snapshots.get(request.number());
+                int from = request.count();
+                reply.accept(
+                        snapshot == null
+                                ? Answer.unavailable("the snapshot is gone")
+                                : new Answer.Ok(Arrays.copyOfRange(
+                                        snapshot.image(),
+                                        from,
+                                        Math.min(snapshot.image().length, from + PIECE_BYTES))));
+            }
+            default -> throw MalformedException.unknown("fetch", type);
+        }
+    }
+
+    void tick() {
+        if (loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
+            snapshots.clear();
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package pay.tessaly.cluster.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.service.Tenure;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.Storage;
+
+/**
+ * One spell as a shard's leader. It keeps one round in flight: a batch of commands or, if there are none, a bare
+ * confirmation. Whatever arrives meanwhile joins the next, so batches grow with the load. A round also serves the
+ * reads that came before it, and renews the lease from the moment it was sent.
+ */
+final class Leadership implements Leader {
+    private static final int MAX_QUEUED_BATCHES = 64;
+    private static final int MAX_QUEUED_READS = 50_000;
+
+    private record Read(Decoder query, Consumer<Answer> reply) {}
+
+    private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
+
+    private final Loop loop;
+    private final Consensus consensus;
+    private final Storage storage;
+    private final Executor guard;
+    private final Tenure tenure;
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private List<Read> reads = new ArrayList<>();
+    private @Nullable Round inFlight;
+    private long confirmedMs;
+    private boolean sendDue;
+    private boolean ended;
+
+    /** Runs when the round in flight ends, in place of the next. */
+    private @Nullable Runnable afterRound;
+
+    /** @param guard runs tasks that may find the history damaged */
+    Leadership(Loop loop, Consensus consensus, Storage storage, Service service, Executor guard) {
+        this.guard = guard;
+        this.loop = loop;
+        this.consensus = consensus;
+        this.storage = storage;
+        confirmedMs = loop.nowMs() - Consensus.LEASE_MS;
+        tenure = service.lead(this);
+        sendSoon();
+    }
+
+    void write(Decoder command, Consumer<Answer> reply) {
+        Answer refusal = batches.size() >= MAX_QUEUED_BATCHES
+                ? Answer.overloaded("the shard's queue of writes is full")
+                : tenure.refusal(command.fork());
+        if (refusal == null) {
+            byte[] bytes = command.rest();
+            enqueue(out -> out.raw(bytes, 0, bytes.length), reply);
+        } else {
+            reply.accept(refusal);
+        }
+    }
+
+    void read(Decoder query, Consumer<Answer> reply) {
+        if (reads.size() < MAX_QUEUED_READS) {
+            reads.add(new Read(query, reply));
+            sendSoon();
+        } else {
+            reply.accept(Answer.overloaded("the shard's queue of reads is full"));
+        }
+    }
+
+    @Override
+    public void propose(Encodable command) {
+        enqueue(command, null);
+    }
+
+    private void enqueue(Encodable command, @Nullable Consumer<Answer> reply) {
+        if (batches.isEmpty() || batches.getLast().isFull()) {
+            batches.add(new Batch(loop.nowMs()));
+        }
+        batches.getLast().add(command, reply);
+        sendSoon();
+    }
+
+    /** Waits for the end of the loop's turn, so that all that the turn brings goes together. */
+    private void sendSoon() {
+        if (!sendDue && inFlight == null) {
+            sendDue = true;
+            loop.execute(this::send);
+        }
+    }
+
+    private void send() {
+        sendDue = false;
+        if (ended || inFlight != null) {
+            return;
+        }
+        if (afterRound != null) {
+            afterRound.run();
+        } else if (!batches.isEmpty() || !reads.isEmpty() || loop.nowMs() - confirmedMs > Consensus.LEASE_MS / 3) {
+            Batch batch = batches.poll();
+            inFlight = new Round(loop.nowMs(), batch, reads);
+            reads = new ArrayList<>();
+            if (batch == null) {
+                consensus.confirm(() -> guard.execute(this::finishRound));
+            } else {
+                consensus.replicate(batch.seal(loop.wallMs()));
+            }
+        }
+    }
+
+    /** While a spell lasts, the only entries that commit are its own. */
+    void apply(LogItem item, Service service) {
+        Round round = requireNonNull(inFlight);
+        confirmedMs = round.sentMs;
+        Batch.apply(item.batch(), service, requireNonNull(round.batch));
+        finishRound();
+    }
+
+    private void finishRound() {
+        if (ended) {
+            return;
+        }
+        Round round = requireNonNull(inFlight);
+        confirmedMs = round.sentMs;
+        inFlight = null;
+        sendSoon();
+        round.reads.forEach(read -> tenure.read(read.query, read.reply));
+    }
+
+    void tick() {
+        tenure.tick();
+        sendSoon();
+    }
+
+    /** Stops sending rounds, and runs the task once none is in flight. The task must end this spell. */
+    void windDown(Runnable task) {
+        afterRound = task;
+        sendSoon();
+    }
+
+    void end(int nextLeader) {
+        ended = true;
+        tenure.end();
+        Answer elsewhere = new Answer.NotLeader(nextLeader);
+        if (inFlight != null) {
+            reads.addAll(inFlight.reads);
+            if (inFlight.batch != null) {
+                inFlight.batch.answerAll(new Answer.Unknown());
+            }
+        }
+        batches.forEach(batch -> batch.answerAll(elsewhere));
+        reads.forEach(read -> read.reply.accept(elsewhere));
+    }
+
+    @Override
+    public boolean holdsLease() {
+        return !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS;
+    }
+
+    @Override
+    public long backlogMs() {
+        Batch oldest = inFlight != null && inFlight.batch != null ? inFlight.batch : batches.peek();
+        return oldest == null ? 0 : loop.nowMs() - oldest.startedMs;
+    }
+
+    @Override
+    public boolean isDiskNearlyFull() {
+        return storage.isNearlyFull();
+    }
+}

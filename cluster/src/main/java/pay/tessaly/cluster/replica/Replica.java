@@ -1,0 +1,214 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.ReplicaStatus.State;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.ShardStore;
+import pay.tessaly.cluster.store.Snapshot;
+
+/** One node's copy of one shard: its stored data, the service built from that, and its seat in the group, if any. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final long IMPORT_PAUSE_MS = 200;
+    private static final long SCRUB_EVERY_MS = 2000;
+
+    private final Lane lane;
+    private final Replicas.Shared shared;
+    private final int id;
+    private final Consumer<CorruptException> onCorrupt;
+    private final ShardStore store;
+    private final Export export;
+
+    /** Null while it is being loaded. */
+    private @Nullable Service service;
+
+    private @Nullable Voter voter;
+    private @Nullable Import running;
+    private long copiedUpTo;
+    private long nextImportMs;
+    private long nextScrubMs;
+    private boolean copied;
+    private boolean deleted;
+
+    Replica(Lane lane, Replicas.Shared shared, int id, Consumer<CorruptException> onCorrupt) {
+        this.lane = lane;
+        this.shared = shared;
+        this.id = id;
+        this.onCorrupt = onCorrupt;
+        store = shared.storage().open(id, lane.loop(), onCorrupt);
+        export = new Export(lane.loop(), store);
+        nextImportMs = lane.loop().nowMs();
+        nextScrubMs = nextImportMs;
+    }
+
+    void load() {
+        store.load(this::onLoaded);
+    }
+
+    private void onLoaded(byte[] image) {
+        guarded(() -> {
+            Service loaded = shared.services().create(lane, shard(), store.archive());
+            if (image.length > 0) {
+                loaded.load(new Decoder(image));
+            }
+            while (store.log().nextWasCommitted()) {
+                Batch.apply(store.log().applyNext().batch(), loaded, null);
+            }
+            service = loaded;
+            place();
+        });
+    }
+
+    /** Takes or gives up the seat, as the placement says. */
+    void place() {
+        Shard shard = shard();
+        int slot = shard.slotOf(shared.node());
+        if (voter != null && !voter.holds(shard, slot)) {
+            voter.pause();
+            voter = null;
+        }
+        if (service != null && slot != Shard.NO_SLOT) {
+            if (voter == null) {
+                voter = new Voter(lane, shared, this, store.log(), shard, slot);
+            }
+            voter.resume(service);
+        }
+        publish();
+    }
+
+    void tick() {
+        if (voter != null) {
+            voter.tick();
+        }
+        if (service != null) {
+            store.checkpointIfDue(service);
+            if (voter == null && !copied && shard().isMovingTo(shared.node())) {
+                copyFrom(lane.loop().random().nextInt(Shard.SLOTS));
+            }
+            if (lane.loop().nowMs() >= nextScrubMs) {
+                nextScrubMs = lane.loop().nowMs() + SCRUB_EVERY_MS;
+                store.scrub();
+            }
+        }
+        export.tick();
+        publish();
+    }
+
+    void onPeer(Decoder letter) {
+        if (voter != null) {
+            voter.receive(letter);
+        }
+    }
+
+    void onCall(Letter call, Consumer<Answer> reply) {
+        if (call.type() == Letter.Type.FETCH && service != null) {
+            export.serve(call.body(), service, reply);
+        } else if (call.type() == Letter.Type.FETCH || voter == null) {
+            reply.accept(notHere(call, Shard.NO_SLOT));
+        } else {
+            voter.onCall(call, reply);
+        }
+    }
+
+    static Answer notHere(Letter call, int leaderSlot) {
+        return call.type() == Letter.Type.FETCH
+                ? Answer.unavailable("no such replica here")
+                : new Answer.NotLeader(leaderSlot);
+    }
+
+    void copyFrom(int slot) {
+        if (running == null
+                && service != null
+                && lane.loop().nowMs() >= nextImportMs
+                && shared.imports().tryAcquire()) {
+            running = new Import(lane.router(), id, slot, store, copiedUpTo, this::onImported);
+            running.start();
+        }
+    }
+
+    private void onImported(@Nullable Snapshot snapshot) {
+        endImport();
+        copied = snapshot != null;
+        // A log that has the snapshot's entry may have later commits too, so it must not be thrown away.
+        if (snapshot == null || store.log().has(snapshot.applied()) || (voter != null && voter.isLeader())) {
+            return;
+        }
+        LOG.info(
+                "shard {} goes from entry {} to {} by a copy",
+                id,
+                store.log().applied().index(),
+                snapshot.applied().index());
+        service = null;
+        if (voter != null) {
+            voter.pause();
+        }
+        store.restartFrom(snapshot, this::onLoaded);
+    }
+
+    private void endImport() {
+        if (running != null) {
+            running.stop();
+            copiedUpTo = running.copiedUpTo();
+            running = null;
+            nextImportMs = lane.loop().nowMs() + IMPORT_PAUSE_MS;
+            shared.imports().release();
+        }
+    }
+
+    /** Runs something that may read the history. */
+    void guarded(Runnable task) {
+        try {
+            task.run();
+        } catch (CorruptException damage) {
+            if (!deleted) {
+                onCorrupt.accept(damage);
+            }
+        }
+    }
+
+    void delete() {
+        deleted = true;
+        endImport();
+        if (voter != null) {
+            voter.pause();
+        }
+        store.delete();
+        lane.view().replicas().remove(id);
+    }
+
+    void publish() {
+        if (!deleted) {
+            lane.view()
+                    .replicas()
+                    .put(
+                            id,
+                            voter == null || service == null
+                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false)
+                                    : voter.status());
+        }
+    }
+
+    private State stateWithoutSeat() {
+        if (service == null) {
+            return State.LOADING;
+        }
+        if (shard().isMovingTo(shared.node())) {
+            return copied ? State.COPIED : State.COPYING;
+        }
+        return State.RETIRED;
+    }
+
+    private Shard shard() {
+        return lane.view().placement().shard(id);
+    }
+}

@@ -1,0 +1,281 @@
+package pay.tessaly.cluster.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.ReplicaStatus.State;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * A replica in its seat: one slot of the group, under one epoch. Every letter between replicas carries the epochs that
+ * its sender knows, so a replica that was replaced finds out, and is ignored, even if the directory is down.
+ */
+final class Voter implements Consensus.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+    private static final int RAFT = 0;
+    private static final int PROBE = 1;
+    private static final int REPORT = 2;
+
+    /** A returning node gets its shards back one by one within this time, so that it warms up under part of the load. */
+    private static final long HAND_BACK_SPREAD_MS = 6000;
+
+    private static final long HAND_BACK_MIN_MS = 1000;
+
+    private final Lane lane;
+    private final Replicas.Shared shared;
+    private final Replica replica;
+    private final ShardLog log;
+    private final int shardId;
+    private final int slot;
+    private final int epoch;
+    private final RestartRule rule;
+    private @Nullable Service service;
+    private @Nullable Consensus consensus;
+    private @Nullable Leadership leadership;
+    private long handBackAtMs;
+
+    Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
+        this.lane = lane;
+        this.shared = shared;
+        this.replica = replica;
+        this.log = log;
+        this.shardId = shard.id();
+        this.slot = slot;
+        epoch = shard.seats().get(slot).epoch();
+        rule = new RestartRule(log, lane.loop().random().nextLong(), log.epoch(slot) < epoch && epoch > 1);
+    }
+
+    boolean holds(Shard shard, int slotNow) {
+        return slotNow == slot && shard.seats().get(slot).epoch() == epoch;
+    }
+
+    /** Goes on with this service, and with the epochs of the current placement. */
+    void resume(Service current) {
+        service = current;
+        for (int each = 0; each < Shard.SLOTS; each++) {
+            learnEpoch(each, shard().seats().get(each).epoch());
+        }
+        startIfAllowed();
+    }
+
+    /** Takes no part in consensus until it is resumed. */
+    void pause() {
+        endLeadership(Shard.NO_SLOT);
+        if (consensus != null) {
+            consensus.stop();
+        }
+        consensus = null;
+        service = null;
+        lane.view().witness(shardId, View.NOT_WITNESSED);
+    }
+
+    private void startIfAllowed() {
+        if (consensus == null && service != null && rule.mayStart() && !isReplaced()) {
+            consensus = new Consensus(slot, lane.loop(), log, this);
+            consensus.start();
+        }
+    }
+
+    private boolean isReplaced() {
+        return log.epoch(slot) > epoch;
+    }
+
+    private void learnEpoch(int ofSlot, int heard) {
+        if (heard > log.epoch(ofSlot)) {
+            log.raiseEpoch(ofSlot, heard);
+            rule.forget(ofSlot);
+            if (isReplaced()) {
+                pause();
+            }
+        }
+    }
+
+    void tick() {
+        for (int peer = 0; peer < Shard.SLOTS && !rule.hasReachedFloor(); peer++) {
+            if (peer != slot) {
+                send(peer, PROBE, out -> out.number(rule.nonce()));
+            }
+        }
+        if (leadership != null && consensus != null) {
+            leadership.tick();
+            considerHandingOver(leadership, consensus);
+        }
+    }
+
+    private void considerHandingOver(Leadership current, Consensus group) {
+        boolean leaving = shared.leaving().get();
+        int successor = succession().stream()
+                .filter(other -> other != slot && group.isCurrent(other) && (leaving || other == shard().preferred()))
+                .findFirst()
+                .orElse(Shard.NO_SLOT);
+        if (successor == Shard.NO_SLOT) {
+            postponeHandBack();
+        } else if (leaving || lane.loop().nowMs() >= handBackAtMs) {
+            current.windDown(() -> {
+                endLeadership(successor);
+                group.handOver(successor);
+            });
+        }
+    }
+
+    private void postponeHandBack() {
+        long soonestMs = lane.loop().nowMs() + HAND_BACK_MIN_MS;
+        if (handBackAtMs < soonestMs) {
+            handBackAtMs = soonestMs + lane.loop().random().nextLong(HAND_BACK_SPREAD_MS);
+        }
+    }
+
+    void onCall(Letter call, Consumer<Answer> reply) {
+        if (leadership == null) {
+            reply.accept(new Answer.NotLeader(consensus == null ? Shard.NO_SLOT : consensus.leader()));
+        } else if (call.type() == Letter.Type.WRITE) {
+            leadership.write(call.body(), reply);
+        } else {
+            leadership.read(call.body(), reply);
+        }
+    }
+
+    private void send(int to, int type, Encodable body) {
+        if (!isReplaced()) {
+            lane.mail().send(lane.view().placement().address(shardId, to), Letter.Type.PEER, shardId, out -> {
+                out.number(slot)
+                        .number(to)
+                        .number(log.epoch(0))
+                        .number(log.epoch(1))
+                        .number(log.epoch(2));
+                body.write(out.number(type));
+            });
+        }
+    }
+
+    void receive(Decoder letter) {
+        int from = letter.count();
+        int to = letter.count();
+        int[] epochs = {letter.count(), letter.count(), letter.count()};
+        for (int each = 0; each < Shard.SLOTS; each++) {
+            learnEpoch(each, epochs[each]);
+        }
+        // A letter for this slot's last host is dropped too: it may answer something that this replica never said.
+        if (to != slot || isReplaced() || epochs[slot] < epoch || epochs[from] < log.epoch(from)) {
+            return;
+        }
+        int type = letter.count();
+        switch (type) {
+            case RAFT -> {
+                if (consensus != null) {
+                    consensus.receive(from, letter);
+                }
+            }
+            case PROBE -> {
+                long nonce = letter.number();
+                log.whenDurable(() -> send(from, REPORT, rule.report(nonce)));
+            }
+            case REPORT -> onReport(from, RestartRule.Report.read(letter));
+            default -> throw MalformedException.unknown("letter", type);
+        }
+    }
+
+    private void onReport(int from, RestartRule.Report report) {
+        boolean wasHalted = rule.isHalted();
+        rule.onReport(from, report, lane.view().placement().isFounded() && !shared.acceptDataLoss());
+        if (rule.isHalted() && !wasHalted) {
+            LOG.error("""
+                    shard {} is halted: two of its replicas ({}) have lost their data, so the third may lack acknowledged writes. \
+                    Put one of the lost data folders back. Failing that, restart all three nodes once with --accept-data-loss \
+                    to go on from what is left, and then reconcile""", shardId, shard().seats());
+        }
+        startIfAllowed();
+    }
+
+    @Override
+    public void send(int to, Encodable message) {
+        send(to, RAFT, message);
+    }
+
+    @Override
+    public void apply(LogItem committed) {
+        replica.guarded(() -> {
+            Service current = requireNonNull(service);
+            if (leadership != null) {
+                leadership.apply(committed, current);
+                return;
+            }
+            Batch.apply(committed.batch(), current, null);
+            if (isLeader() && committed.position().term() == log.term()) {
+                postponeHandBack();
+                leadership = new Leadership(
+                        lane.loop(), requireNonNull(consensus), shared.storage(), current, replica::guarded);
+                replica.publish();
+            }
+        });
+    }
+
+    @Override
+    public void leaderChanged() {
+        int leader = requireNonNull(consensus).leader();
+        lane.view().witness(shardId, leader);
+        if (leader != slot) {
+            endLeadership(leader);
+        }
+    }
+
+    private void endLeadership(int nextLeader) {
+        Leadership ending = leadership;
+        leadership = null;
+        if (ending != null) {
+            ending.end(nextLeader);
+        }
+    }
+
+    @Override
+    public void fellBehind(int leaderSlot) {
+        replica.copyFrom(leaderSlot);
+    }
+
+    @Override
+    public boolean isTrusted(LogPosition last) {
+        return rule.trusts(last);
+    }
+
+    @Override
+    public List<Integer> succession() {
+        return shard().succession();
+    }
+
+    boolean isLeader() {
+        return consensus != null && consensus.isLeader();
+    }
+
+    ReplicaStatus status() {
+        State state;
+        if (isReplaced()) {
+            state = State.RETIRED;
+        } else if (consensus == null) {
+            state = rule.isHalted() ? State.HALTED : State.WAITING_FOR_PEERS;
+        } else {
+            state = rule.hasReachedFloor() && consensus.isCurrent() ? State.CURRENT : State.CATCHING_UP;
+        }
+        return new ReplicaStatus(shardId, state, epoch, isLeader());
+    }
+
+    private Shard shard() {
+        return lane.view().placement().shard(shardId);
+    }
+}

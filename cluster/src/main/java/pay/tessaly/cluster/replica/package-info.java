@@ -1,0 +1,2 @@
+/** One node's copy of one shard: starting safely, leading, and catching up. */
+package pay.tessaly.cluster.replica;

@@ -1,0 +1,29 @@
+package pay.tessaly.cluster.route;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+
+/**
+ * One message inside a packet.
+ *
+ * @param target a shard, or for an answer the lane that asked
+ */
+public record Letter(Type type, int target, Decoder body) {
+    public enum Type {
+        WRITE,
+        READ,
+        /** Asks one replica, leader or not, for a piece of its state. */
+        FETCH,
+        ANSWER,
+        /** Between the replicas of a shard. */
+        PEER,
+        /** Between nodes, about the cluster itself. */
+        GOSSIP;
+
+        static final List<Type> ALL = List.of(values());
+    }
+
+    public static Letter read(Decoder packet) {
+        return new Letter(packet.choice(Type.ALL), packet.count(), packet.take(packet.fixed32()));
+    }
+}

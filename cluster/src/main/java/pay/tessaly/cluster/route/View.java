@@ -1,0 +1,97 @@
+package pay.tessaly.cluster.route;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+
+/** What one node knows of the cluster. All its lanes share it. Leaders are hints: a wrong one only costs a retry. */
+public final class View {
+    public static final long NO_CLUSTER = 0;
+
+    /** In {@code witnessed}: this node has no running replica of the shard. */
+    public static final int NOT_WITNESSED = -2;
+
+    private record Known(Placement placement, AtomicIntegerArray witnessed, AtomicIntegerArray guessed) {}
+
+    private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
+    private volatile @Nullable Known known;
+    private volatile List<Integer> reported = List.of();
+
+    public boolean hasPlacement() {
+        return known != null;
+    }
+
+    public Placement placement() {
+        return requireNonNull(known).placement;
+    }
+
+    public long clusterId() {
+        return hasPlacement() ? placement().clusterId() : NO_CLUSTER;
+    }
+
+    public void adopt(Placement placement) {
+        Known old = known;
+        known = old != null
+                ? new Known(placement, old.witnessed, old.guessed)
+                : new Known(
+                        placement,
+                        new AtomicIntegerArray(placement.shards().stream()
+                                .mapToInt(_ -> NOT_WITNESSED)
+                                .toArray()),
+                        new AtomicIntegerArray(placement.shards().stream()
+                                .mapToInt(Shard::preferred)
+                                .toArray()));
+    }
+
+    /** From this node's own replica: the slot that it follows, {@link Shard#NO_SLOT} or {@link #NOT_WITNESSED}. */
+    public void witness(int shard, int leaderSlot) {
+        requireNonNull(known).witnessed.set(shard, leaderSlot);
+        guess(shard, leaderSlot);
+    }
+
+    void guess(int shard, int leaderSlot) {
+        if (leaderSlot >= 0) {
+            requireNonNull(known).guessed.set(shard, leaderSlot);
+        }
+    }
+
+    /** From the directory: the live leader of each shard, or {@link Shard#NO_SLOT}. */
+    public void report(List<Integer> leaderSlots) {
+        List<Integer> before = reported;
+        reported = leaderSlots;
+        for (int shard = 0; shard < leaderSlots.size(); shard++) {
+            if (before.isEmpty() || !before.get(shard).equals(leaderSlots.get(shard))) {
+                guess(shard, leaderSlots.get(shard));
+            }
+        }
+    }
+
+    /** Where to send a call, or {@link Shard#NO_SLOT} while this node's own replica sees no leader. */
+    int target(int shard) {
+        Known now = requireNonNull(known);
+        int witnessed = now.witnessed.get(shard);
+        return witnessed == NOT_WITNESSED ? now.guessed.get(shard) : witnessed;
+    }
+
+    /** The slot that this node has reason to think leads, or {@link Shard#NO_SLOT}. */
+    public int liveLeader(int shard) {
+        int witnessed = requireNonNull(known).witnessed.get(shard);
+        List<Integer> slots = reported;
+        if (witnessed != NOT_WITNESSED) {
+            return witnessed;
+        }
+        return slots.isEmpty() ? Shard.NO_SLOT : slots.get(shard);
+    }
+
+    /** This node's replicas, by shard. Each replica keeps its own entry. */
+    public Map<Integer, ReplicaStatus> replicas() {
+        return replicas;
+    }
+}

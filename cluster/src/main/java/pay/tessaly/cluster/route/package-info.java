@@ -1,0 +1,2 @@
+/** Gets messages to other nodes, and calls to the leaders of shards. */
+package pay.tessaly.cluster.route;

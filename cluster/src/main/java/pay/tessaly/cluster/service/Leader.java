@@ -1,0 +1,17 @@
+package pay.tessaly.cluster.service;
+
+import pay.tessaly.base.Encodable;
+
+/** What a {@link Tenure} can ask of its replica. */
+public interface Leader {
+    /** Commits a command, unless the tenure ends first. */
+    void propose(Encodable command);
+
+    /** Whether no other replica can be leading yet. It assumes only that the nodes' clocks run at about one speed. */
+    boolean holdsLease();
+
+    /** How long the oldest command that isn't committed has waited. */
+    long backlogMs();
+
+    boolean isDiskNearlyFull();
+}

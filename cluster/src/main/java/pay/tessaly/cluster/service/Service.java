@@ -1,0 +1,28 @@
+package pay.tessaly.cluster.service;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * A shard's deterministic state machine. Its binary form is its image: all of its state that isn't in the archive.
+ * It lives on one lane.
+ */
+public interface Service extends Encodable {
+    /** Makes an empty service. */
+    @FunctionalInterface
+    interface Factory {
+        Service create(Lane lane, Shard shard, Archive archive);
+    }
+
+    /** @param result where to write the answer, if someone is waiting for it here */
+    void apply(Decoder command, long timeMs, @Nullable Encoder result);
+
+    void load(Decoder image);
+
+    /** This replica now leads, and has applied all that earlier leaders committed. */
+    Tenure lead(Leader leader);
+}

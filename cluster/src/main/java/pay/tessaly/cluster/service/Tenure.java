@@ -1,0 +1,21 @@
+package pay.tessaly.cluster.service;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.route.Answer;
+
+/** The work that a service does only while its replica leads. */
+public interface Tenure {
+    /** Why a caller's command shouldn't be committed now, or null to commit it. */
+    @Nullable
+    Answer refusal(Decoder command);
+
+    /** Called once the state has every write that was acknowledged before the query was sent. */
+    void read(Decoder query, Consumer<Answer> reply);
+
+    /** Called about ten times a second. */
+    void tick();
+
+    void end();
+}

@@ -1,0 +1,22 @@
+package pay.tessaly.cluster.store;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * A replica at one moment. With the write-ahead log from {@code walPosition} on, it is all that a restart needs.
+ *
+ * @param image the state machine as of {@code log.applied}, or empty if nothing is applied
+ */
+record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image) implements Encodable {
+    @Override
+    public void write(Encoder out) {
+        log.write(out.number(walPosition).number(historyEnd));
+        out.bytes(image);
+    }
+
+    static Checkpoint read(Decoder in) {
+        return new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
+    }
+}

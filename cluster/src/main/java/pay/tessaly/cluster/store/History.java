@@ -1,0 +1,138 @@
+package pay.tessaly.cluster.store;
+
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.cluster.host.Disk;
+
+/** A shard's archive as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
+final class History implements Archive {
+    private static final int BLOCK_BYTES = 128 << 10;
+    private static final int USUAL_RECORD_BYTES = 512;
+
+    private record Block(long start, Encoder bytes) {}
+
+    private final HistoryFile stored;
+    private final Jobs jobs;
+    private final Encoder record = new Encoder();
+
+    /** Oldest first. The last is the one being filled. */
+    private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
+
+    /** Keys that the index doesn't have yet: those since the last checkpoint, and those that it is adding now. */
+    private Object2LongOpenHashMap<String> recent = new Object2LongOpenHashMap<>();
+
+    private Object2LongOpenHashMap<String> beingIndexed = new Object2LongOpenHashMap<>();
+
+    History(HistoryFile stored, Jobs jobs, long end) {
+        this.stored = stored;
+        this.jobs = jobs;
+        unwritten.add(new Block(end, new Encoder()));
+    }
+
+    @Override
+    public long append(int kind, String key, Encodable value) {
+        long position = end();
+        value.write(record.clear().number(kind).text(key));
+        Invariant.check(record.size() < HistoryFile.MAX_RECORD_BYTES / 2, "a record is small");
+        if (!key.isEmpty()) {
+            recent.put(key, position);
+        }
+        if (unwritten.getLast().bytes.checked(record).size() >= BLOCK_BYTES - USUAL_RECORD_BYTES) {
+            flush();
+        }
+        return position;
+    }
+
+    @Override
+    public @Nullable Item find(String key) {
+        long position = recent.getOrDefault(key, Disk.Index.MISSING);
+        if (position == Disk.Index.MISSING) {
+            position = beingIndexed.getOrDefault(key, Disk.Index.MISSING);
+        }
+        if (position == Disk.Index.MISSING) {
+            position = stored.index.find(key);
+        }
+        return position == Disk.Index.MISSING ? null : read(position);
+    }
+
+    @Override
+    public Item read(long position) {
+        Item item = tryRead(position);
+        if (item == null) {
+            throw stored.corrupt(position);
+        }
+        return item;
+    }
+
+    private @Nullable Item tryRead(long position) {
+        Item item = HistoryFile.next(bytesAt(position, USUAL_RECORD_BYTES), position);
+        return item != null ? item : HistoryFile.next(bytesAt(position, HistoryFile.MAX_RECORD_BYTES), position);
+    }
+
+    @Override
+    public boolean scan(long from, Predicate<Item> visitor) {
+        long position = from == 0 ? HistoryFile.START : from;
+        if (position < HistoryFile.START || position > end() || (position < end() && tryRead(position) == null)) {
+            return false;
+        }
+        Decoder in = new Decoder(new byte[0]);
+        while (position < end()) {
+            Item item = HistoryFile.next(in, position);
+            if (item == null) {
+                in = bytesAt(position, HistoryFile.MAX_RECORD_BYTES);
+                item = HistoryFile.next(in, position);
+            }
+            if (item == null) {
+                throw stored.corrupt(position);
+            }
+            if (!visitor.test(item)) {
+                break;
+            }
+            position = item.next();
+        }
+        return true;
+    }
+
+    private Decoder bytesAt(long position, int maxBytes) {
+        long writtenEnd = unwritten.getFirst().start;
+        if (position < writtenEnd) {
+            return new Decoder(stored.file.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
+        }
+        for (Block block : unwritten) {
+            if (position < block.start + block.bytes.size()) {
+                return new Decoder(block.bytes.array(), (int) (position - block.start), block.bytes.size());
+            }
+        }
+        throw stored.corrupt(position);
+    }
+
+    @Override
+    public long end() {
+        return unwritten.getLast().start + unwritten.getLast().bytes.size();
+    }
+
+    /** Any job that is started after this finds all records so far in the file. */
+    void flush() {
+        Block block = unwritten.getLast();
+        if (block.bytes.size() > 0) {
+            unwritten.add(new Block(end(), new Encoder(Math.min(BLOCK_BYTES, 2 * block.bytes.size()))));
+            jobs.run(() -> stored.file.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
+        }
+    }
+
+    void startIndexing() {
+        beingIndexed = recent;
+        recent = new Object2LongOpenHashMap<>(recent.size());
+    }
+
+    void finishIndexing() {
+        beingIndexed = new Object2LongOpenHashMap<>();
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.cluster.store;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * What Raft needs a replica to remember, less the entries that are applied already. Votes aren't kept: a replica
+ * always starts as having voted for itself.
+ */
+final class LogState implements Encodable {
+    static final int TERM = 0;
+    static final int EPOCH = 1;
+    static final int APPEND = 2;
+    static final int TRUNCATE = 3;
+
+    final int[] epochs = new int[Shard.SLOTS];
+    final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
+    int term;
+    LogPosition applied = LogPosition.EMPTY;
+
+    /** How far the log was known to be committed when the node stopped. */
+    long committedIndex;
+
+    LogPosition last() {
+        return unapplied.isEmpty() ? applied : unapplied.getLast().position();
+    }
+
+    void truncateFrom(long index) {
+        while (!unapplied.isEmpty() && last().index() >= index) {
+            unapplied.removeLast();
+        }
+    }
+
+    /** Repeats a change that {@link ShardLog} wrote to the write-ahead log. */
+    void replay(Decoder record) {
+        int type = record.count();
+        switch (type) {
+            case TERM -> term = record.count();
+            case EPOCH -> epochs[record.count()] = record.count();
+            case TRUNCATE -> truncateFrom(record.number());
+            case APPEND -> {
+                long committed = record.number();
+                LogItem item = LogItem.read(record);
+                if (item.position().index() == last().index() + 1) {
+                    unapplied.add(item);
+                    committedIndex = committed;
+                }
+            }
+            default -> throw MalformedException.unknown("log record", type);
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        Arrays.stream(epochs).forEach(out::number);
+        applied.write(out.number(term));
+        out.list(unapplied, LogItem::write);
+    }
+
+    static LogState read(Decoder in) {
+        LogState state = new LogState();
+        Arrays.setAll(state.epochs, _ -> in.count());
+        state.term = in.count();
+        state.applied = LogPosition.read(in);
+        state.unapplied.addAll(in.list(LogItem::read));
+        return state;
+    }
+}

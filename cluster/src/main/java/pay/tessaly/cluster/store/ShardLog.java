@@ -1,0 +1,119 @@
+package pay.tessaly.cluster.store;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+
+/** One replica's Raft log, term and epochs. Changes show at once and become durable later: see {@link #whenDurable}. */
+public final class ShardLog {
+    private record Held(long position, Runnable task) {}
+
+    private final int shard;
+    private final Wal wal;
+    private final Executor loop;
+    private final LogState state;
+    private final Encoder record = new Encoder();
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private long writtenUpTo;
+
+    ShardLog(int shard, Wal wal, Executor loop, LogState state) {
+        this.shard = shard;
+        this.wal = wal;
+        this.loop = loop;
+        this.state = state;
+    }
+
+    public int term() {
+        return state.term;
+    }
+
+    public void raiseTerm(int term) {
+        if (term > state.term) {
+            state.term = term;
+            write(start(LogState.TERM).number(term));
+        }
+    }
+
+    /** The highest epoch that this replica has heard of for a slot. */
+    public int epoch(int slot) {
+        return state.epochs[slot];
+    }
+
+    public void raiseEpoch(int slot, int epoch) {
+        if (epoch > state.epochs[slot]) {
+            state.epochs[slot] = epoch;
+            write(start(LogState.EPOCH).number(slot).number(epoch));
+        }
+    }
+
+    public void append(LogItem item) {
+        Invariant.check(item.position().index() == last().index() + 1, "a log has no gaps");
+        state.unapplied.add(item);
+        item.write(start(LogState.APPEND).number(state.applied.index()));
+        write(record);
+    }
+
+    public void truncateFrom(long index) {
+        Invariant.check(index > state.applied.index(), "an applied entry is never taken back");
+        state.truncateFrom(index);
+        write(start(LogState.TRUNCATE).number(index));
+    }
+
+    /** Marks the next entry as applied, and returns it. */
+    public LogItem applyNext() {
+        LogItem item = state.unapplied.remove();
+        state.applied = item.position();
+        return item;
+    }
+
+    /** Whether the next entry can be applied at start, without waiting for a leader. */
+    public boolean nextWasCommitted() {
+        return !state.unapplied.isEmpty() && state.applied.index() < state.committedIndex;
+    }
+
+    public LogPosition applied() {
+        return state.applied;
+    }
+
+    public LogPosition last() {
+        return state.last();
+    }
+
+    public List<LogItem> unapplied() {
+        return List.copyOf(state.unapplied);
+    }
+
+    /** Whether this log has the committed entry at this position, and so all before it. */
+    public boolean has(LogPosition committed) {
+        return committed.index() <= state.applied.index()
+                || state.unapplied.stream().anyMatch(item -> item.position().equals(committed));
+    }
+
+    /** Runs the task once every change so far is on disk: now, if it is. Tasks keep their order. */
+    public void whenDurable(Runnable task) {
+        if (held.isEmpty() && wal.isDurable(writtenUpTo)) {
+            task.run();
+            return;
+        }
+        if (held.isEmpty() || held.getLast().position < writtenUpTo) {
+            wal.whenDurable(writtenUpTo, loop, this::release);
+        }
+        held.add(new Held(writtenUpTo, task));
+    }
+
+    private void release() {
+        while (!held.isEmpty() && wal.isDurable(held.getFirst().position)) {
+            held.remove().task.run();
+        }
+    }
+
+    private Encoder start(int type) {
+        return record.clear().number(shard).number(type);
+    }
+
+    private void write(Encoder finished) {
+        writtenUpTo = wal.append(finished);
+    }
+}
