@@ -7,6 +7,7 @@ import pay.tessaly.gateway.GatewayCommand;
 import pay.tessaly.load.LoadCommand;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
+import pay.tessaly.server.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             UpCommand.class,
+            NodeCommand.class,
             InitCommand.class,
             LoadCommand.class,
             BenchCommand.class,

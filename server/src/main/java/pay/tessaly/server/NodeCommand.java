@@ -1,0 +1,108 @@
+package pay.tessaly.server;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.io.Fatal;
+import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.io.NettyLoop;
+import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.io.Workers;
+import pay.tessaly.cluster.store.Format;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.HttpServer;
+import pay.tessaly.server.gateway.HttpGateway;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs a {@link Server} on real sockets and files. */
+@Command(
+        name = "node",
+        description =
+                "Run one node of a cluster. Its secrets are TPAY_ADMIN_KEY, TPAY_CLUSTER_SECRET, TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final long LEAVE_STEP_NS = 100_000_000;
+    private static final int MAX_LEAVE_STEPS = 50;
+
+    /** After its last shard is handed over: time for load balancers to notice, and for open requests to end. */
+    private static final long LINGER_NS = 1_200_000_000;
+
+    @Mixin
+    private NodeOptions options;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Node node;
+        try {
+            node = start();
+        } catch (IllegalArgumentException | UncheckedIOException | Format.UnknownVersionException refusal) {
+            System.err.println("tpay node: " + refusal.getMessage());
+            return 1;
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node)));
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private Node start() {
+        ServerConfig config = options.config();
+        InetSocketAddress http = options.local(options.http);
+        InetSocketAddress listen = options.local(options.listen);
+        EventLoopGroup group = EventLoops.create("lane", options.loops);
+        List<EventLoop> loops = new ArrayList<>();
+        group.forEach(loop -> loops.add((EventLoop) loop));
+        PeerNetwork network =
+                new PeerNetwork(loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"));
+        Host host = new Host(
+                loops.stream().<Loop>map(NettyLoop::new).toList(),
+                network,
+                new FileDisk(options.data),
+                Workers.serial("log"),
+                () -> Workers.serial("shard"));
+        Server server = new Server(
+                config,
+                host,
+                lane -> options.gateways.stream()
+                        .map(url -> endpoint(loops.get(lane), url))
+                        .toList());
+        network.listen(group, listen, server.node()::receive);
+        HttpServer.start(group, http, null, loop -> server.handler(loops.indexOf(loop)));
+        server.node().start();
+        LOG.info(
+                "node {} serves clients at {} and nodes at {}, on {} cores",
+                options.name,
+                options.http,
+                options.listen,
+                options.loops);
+        return server.node();
+    }
+
+    private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url) {
+        HttpClient client = new HttpClient(loop, url, null);
+        return (request, timeoutMs, then) ->
+                client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
+    }
+
+    private static void leave(Node node) {
+        LOG.info("handing over this node's shards before it stops");
+        for (int step = 0; step < MAX_LEAVE_STEPS && !node.leave(); step++) {
+            LockSupport.parkNanos(LEAVE_STEP_NS);
+        }
+        LockSupport.parkNanos(LINGER_NS);
+        // The C++ runtime's exit handlers would free RocksDB under the threads that still use it.
+        Runtime.getRuntime().halt(0);
+    }
+}

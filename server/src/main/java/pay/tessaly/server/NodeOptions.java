@@ -1,0 +1,150 @@
+package pay.tessaly.server;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.server.api.Valid;
+import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.WebhookSecret;
+import pay.tessaly.server.shard.Kinds;
+import picocli.CommandLine.Option;
+
+/** The flags and secrets of {@code tpay node}. A wrong one throws {@link IllegalArgumentException} and names the cause. */
+final class NodeOptions {
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})([smhd])");
+
+    /** More loops than this only make smaller batches. */
+    private static final int MAX_DEFAULT_LOOPS = 8;
+
+    @Option(names = "--name", required = true, description = "The node's lasting name.")
+    String name;
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "The folder that it keeps its state in.")
+    Path data;
+
+    @Option(names = "--http", required = true, paramLabel = "HOST:PORT", description = "Where clients connect.")
+    String http;
+
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "Where other nodes connect.")
+    String listen;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "How other nodes reach --listen (default: --listen).")
+    @Nullable
+    String advertise;
+
+    @Option(
+            names = "--join",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The advertised addresses of a few members.")
+    List<String> join;
+
+    @Option(
+            names = "--gateway",
+            required = true,
+            split = ",",
+            paramLabel = "URL",
+            description = "The card gateway. Several must be the same list on every node, for good.")
+    List<URI> gateways;
+
+    @Option(
+            names = "--gateway-key-ttl",
+            defaultValue = "24h",
+            paramLabel = "TIME",
+            description = "How long the gateway remembers keys (default: ${DEFAULT-VALUE}).")
+    String keyTtl;
+
+    @Option(names = "--zone", defaultValue = "", description = "Replicas of a shard are kept in different zones.")
+    String zone;
+
+    @Option(
+            names = "--roles",
+            split = ",",
+            defaultValue = "orchestrator,ledger",
+            paramLabel = "ROLE",
+            description = "What it hosts (default: ${DEFAULT-VALUE}).")
+    List<String> roles;
+
+    @Option(names = "--insecure", description = "Allow plain text on an address other than loopback.")
+    boolean insecure;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "Let a shard that has halted, after two replicas lost their data, go on from what is left.")
+    boolean acceptDataLoss;
+
+    final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
+
+    ServerConfig config() {
+        require(Valid.isId(name), "--name must be 1 to 64 characters of A-Za-z0-9_.-");
+        require(Kinds.ALL.containsAll(roles), "--roles takes orchestrator, ledger or both");
+        gateways.forEach(url -> require(
+                url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
+                "--gateway must be an http or https URL, not " + url));
+        String address = advertise == null ? listen : advertise;
+        require(
+                !Set.of("0.0.0.0", "[::]").contains(PeerNetwork.parse(address).getHostString()),
+                "other nodes can't reach " + address + "; set --advertise");
+        join.forEach(PeerNetwork::parse);
+        Member self = new Member(name, address, zone, roles, loops, Member.State.ACTIVE);
+        return new ServerConfig(
+                new NodeConfig(self, join, acceptDataLoss, NodeConfig.LOG_SEGMENT_BYTES),
+                secret("TPAY_ADMIN_KEY"),
+                secret("TPAY_GATEWAY_KEY"),
+                new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
+                keyTtlMs());
+    }
+
+    /** An address to listen on. */
+    InetSocketAddress local(String address) {
+        InetSocketAddress written = PeerNetwork.parse(address);
+        InetSocketAddress resolved = new InetSocketAddress(written.getHostString(), written.getPort());
+        require(!resolved.isUnresolved(), "the host of " + address + " is unknown");
+        require(
+                insecure || resolved.getAddress().isLoopbackAddress(),
+                address + " would carry plain text over the network; use TLS, or pass --insecure");
+        return resolved;
+    }
+
+    private long keyTtlMs() {
+        Matcher parts = DURATION.matcher(keyTtl);
+        require(parts.matches(), "--gateway-key-ttl is a time such as 40s, 15m or 24h");
+        TimeUnit unit = List.of(TimeUnit.SECONDS, TimeUnit.MINUTES, TimeUnit.HOURS, TimeUnit.DAYS)
+                .get("smhd".indexOf(parts.group(2)));
+        long ttlMs = unit.toMillis(Long.parseLong(parts.group(1)));
+        require(
+                ttlMs >= GatewayDesk.MIN_KEY_TTL_MS,
+                "--gateway-key-ttl must be at least 40s, since a request can be held up for 30");
+        return ttlMs;
+    }
+
+    static String secret(String variable) {
+        String value = Objects.requireNonNullElse(System.getenv(variable), "");
+        require(!value.isBlank(), "set " + variable + " in the environment");
+        return value;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

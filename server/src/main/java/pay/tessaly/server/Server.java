@@ -1,0 +1,70 @@
+package pay.tessaly.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.http.Handler;
+import pay.tessaly.server.api.Api;
+import pay.tessaly.server.api.BalanceRoutes;
+import pay.tessaly.server.api.CallbackRoute;
+import pay.tessaly.server.api.ClusterRoutes;
+import pay.tessaly.server.api.JournalExport;
+import pay.tessaly.server.api.NodeRoutes;
+import pay.tessaly.server.api.PaymentRoutes;
+import pay.tessaly.server.api.Route;
+import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.HttpGateway;
+import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.shard.Kinds;
+
+/** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
+public final class Server {
+    private final ServerConfig config;
+    private final IntFunction<List<HttpGateway.Endpoint>> endpoints;
+    private final Map<Integer, GatewayDesk> desks = new ConcurrentHashMap<>();
+    private final Node node;
+    private final Api api;
+
+    /** @param endpoints gives each lane its own clients for the gateway's addresses */
+    public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints) {
+        this.config = config;
+        this.endpoints = endpoints;
+        node = new Node(
+                config.node(), host, (lane, shard, archive) -> Kinds.create(lane, shard, archive, deskOf(lane)));
+        List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
+        routes.add(new CallbackRoute(config.webhookSecret()).route());
+        routes.addAll(BalanceRoutes.ALL);
+        routes.add(JournalExport.ROUTE);
+        routes.addAll(new NodeRoutes(
+                        node,
+                        () -> desks.values().stream().map(GatewayDesk::load).toList())
+                .routes());
+        routes.addAll(new ClusterRoutes(node).routes());
+        api = new Api(node, config.adminKey(), routes);
+    }
+
+    /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
+    private GatewayDesk deskOf(Lane lane) {
+        return desks.computeIfAbsent(lane.index(), index -> {
+            References references = new References(lane.view().placement().clusterName());
+            return new GatewayDesk(
+                    lane.loop(),
+                    new HttpGateway(endpoints.apply(index), config.gatewayKey(), references),
+                    config.gatewayKeyTtlMs());
+        });
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    /** The API, for requests that arrive on this lane. */
+    public Handler handler(int lane) {
+        return api.on(node.lanes().get(lane));
+    }
+}

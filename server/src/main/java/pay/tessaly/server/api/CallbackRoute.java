@@ -1,0 +1,51 @@
+package pay.tessaly.server.api;
+
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.gateway.GatewayOperation;
+import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.gateway.Sighting;
+import pay.tessaly.server.gateway.WebhookSecret;
+import pay.tessaly.server.shard.Kinds;
+import tools.jackson.core.JacksonException;
+
+/** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
+public record CallbackRoute(WebhookSecret secret) {
+    private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
+
+    public Route route() {
+        return new Route("POST", "/v1/gateway/events", Route.Access.GATEWAY, this::handle);
+    }
+
+    private void handle(Exchange exchange) {
+        if (!secret.hasSigned(exchange.request(), exchange.lane().loop().wallMs())) {
+            throw new Problem(
+                    401,
+                    "bad_signature",
+                    "the webhook-signature is wrong, or the webhook-timestamp is over 5 minutes off");
+        }
+        GatewayOperation operation = parse(exchange.request().body());
+        OperationRef ref = new References(exchange.placement().clusterName()).parse(operation.reference());
+        if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
+            exchange.write(
+                    exchange.placement().owner(Kinds.of(ref), ref.owner()),
+                    Command.settle(decided.toOutcome(ref)),
+                    _ -> exchange.respond(TAKEN));
+        } else {
+            exchange.respond(TAKEN);
+        }
+    }
+
+    private static GatewayOperation parse(byte[] body) {
+        try {
+            return GatewayOperation.ofCallback(body);
+        } catch (JacksonException _) {
+            throw new Problem(400, "malformed_json", "the body is not valid JSON");
+        } catch (MalformedException wrong) {
+            throw Problem.invalid("operation", "is invalid: " + wrong.getMessage());
+        }
+    }
+}

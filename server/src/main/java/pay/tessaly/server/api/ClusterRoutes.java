@@ -1,0 +1,91 @@
+package pay.tessaly.server.api;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.directory.ClusterStatus;
+import pay.tessaly.cluster.directory.DirectoryQuery;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.shard.Kinds;
+import tools.jackson.core.JsonGenerator;
+
+/** Founding the cluster, and looking at it. */
+public final class ClusterRoutes {
+    private static final int MAX_NODES = 10_000;
+    private static final int MAX_SHARDS = 16_384;
+
+    private final Node node;
+
+    /** Whether this node has asked for the founding, and has yet to say that it happened. */
+    private final AtomicBoolean asked = new AtomicBoolean();
+
+    public ClusterRoutes(Node node) {
+        this.node = node;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
+                new Route("GET", "/v1/cluster", Route.Access.READ, ClusterRoutes::status));
+    }
+
+    private void init(Exchange exchange) {
+        Fields body = exchange.body(Set.of("nodes", "checkout_shards", "ledger_shards"));
+        Founding founding = Kinds.founding(
+                (int) body.whole("nodes", Shard.SLOTS, MAX_NODES),
+                (int) body.whole("checkout_shards", 1, MAX_SHARDS, 0),
+                (int) body.whole("ledger_shards", 1, MAX_SHARDS, 0));
+        if (node.isFounded()) {
+            exchange.json(
+                    200,
+                    json -> json.writeBooleanProperty("created", asked.getAndSet(false))
+                            .writeStringProperty("cluster", exchange.placement().clusterName()));
+        } else if (node.view().hasPlacement()) {
+            throw Problem.unavailable("the shards are electing their first leaders");
+        } else {
+            asked.set(true);
+            throw Problem.unavailable(node.found(founding));
+        }
+    }
+
+    private static void status(Exchange exchange) {
+        exchange.lane()
+                .router()
+                .read(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryQuery.Status(),
+                        0,
+                        answer -> exchange.run(() -> {
+                            ClusterStatus status = ClusterStatus.read(Exchange.body(answer));
+                            exchange.json(200, json -> show(status, json));
+                        }));
+    }
+
+    private static void show(ClusterStatus status, JsonGenerator json) {
+        Placement placement = status.placement();
+        int[] leaders = status.leaders();
+        json.writeStringProperty("cluster", placement.clusterName())
+                .writeNumberProperty("version", placement.version());
+        Json.objects(
+                json,
+                "nodes",
+                placement.members(),
+                member -> json.writeStringProperty("name", member.name())
+                        .writeStringProperty("address", member.address())
+                        .writeStringProperty("zone", member.zone())
+                        .writePOJOProperty("roles", member.roles())
+                        .writeStringProperty("state", Json.name(member.state()))
+                        .writeBooleanProperty("alive", status.alive().containsKey(member.name())));
+        Json.objects(json, "shards", placement.shards(), shard -> {
+            List<String> nodes = shard.seats().stream().map(Shard.Seat::node).toList();
+            json.writeNumberProperty("id", shard.id())
+                    .writeStringProperty("kind", shard.kind())
+                    .writePOJOProperty("replicas", nodes);
+            Json.optional(json, "leader", leaders[shard.id()] == Shard.NO_SLOT ? "" : nodes.get(leaders[shard.id()]));
+        });
+    }
+}

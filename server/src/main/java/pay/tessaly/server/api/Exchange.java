@@ -1,0 +1,137 @@
+package pay.tessaly.server.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** One request on its way to an answer. It stays on the lane that it came in on. */
+public final class Exchange {
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+    private final Lane lane;
+    private final Request request;
+    private final Consumer<Response> respond;
+    private final Target target;
+    private boolean answered;
+
+    Exchange(Lane lane, Request request, Consumer<Response> respond) {
+        this.lane = lane;
+        this.request = request;
+        this.respond = respond;
+        target = new Target(request.target());
+    }
+
+    public Lane lane() {
+        return lane;
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    public Target target() {
+        return target;
+    }
+
+    public Placement placement() {
+        return lane.view().placement();
+    }
+
+    public boolean isRead() {
+        return request.method().equals("GET");
+    }
+
+    /** A segment of the path that must be an id. Nothing can have been saved under a bad one. */
+    public String id(int segment, String name) {
+        String text = target.segment(segment);
+        if (isRead() && !Valid.isId(text)) {
+            throw Problem.of(Verdict.NOT_FOUND);
+        }
+        return Valid.id(name, text);
+    }
+
+    public Fields body(Set<String> known) {
+        return Fields.parse(request.body(), known);
+    }
+
+    /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
+    public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
+        lane.router().write(shard.id(), command, answer -> run(() -> then.accept(open(answer))));
+    }
+
+    /** Like {@link #write}, for a query. */
+    public void read(Shard shard, Encodable query, Consumer<Decoder> then) {
+        lane.router().read(shard.id(), query, 0, answer -> run(() -> then.accept(open(answer))));
+    }
+
+    /** Asks every shard of a kind, and gives the answers in the shards' order. */
+    public void readAll(String kind, Encodable query, Consumer<List<Decoder>> then) {
+        List<Shard> shards = placement().shards(kind);
+        Map<Integer, Decoder> answers = new TreeMap<>();
+        for (Shard shard : shards) {
+            read(shard, query, answer -> {
+                answers.put(shard.index(), answer);
+                if (answers.size() == shards.size()) {
+                    then.accept(List.copyOf(answers.values()));
+                }
+            });
+        }
+    }
+
+    /** The body of an answer that has no verdict in front. */
+    public static Decoder body(Answer answer) {
+        if (answer instanceof Answer.Ok ok) {
+            return ok.body();
+        }
+        throw Problem.of(answer);
+    }
+
+    static Decoder open(Answer answer) {
+        Decoder body = body(answer);
+        Verdict verdict = body.choice(Verdict.ALL);
+        if (verdict != Verdict.OK) {
+            throw Problem.of(verdict);
+        }
+        return body;
+    }
+
+    public void json(int status, Consumer<JsonGenerator> fields) {
+        respond(new Response(status, Headers.JSON, Json.object(fields)));
+    }
+
+    /** Only the first answer counts. */
+    public void respond(Response response) {
+        if (!answered) {
+            answered = true;
+            respond.accept(response);
+        }
+    }
+
+    /** Runs one step. Nothing here holds any of a shard's state, so a bug fails this request and not the node. */
+    public void run(Runnable step) {
+        try {
+            step.run();
+        } catch (Problem problem) {
+            respond(problem.toResponse());
+        } catch (RuntimeException bug) {
+            LOG.error("a request failed", bug);
+            respond(new Problem(500, "internal_error", "the node's log has the cause").toResponse());
+        }
+    }
+}

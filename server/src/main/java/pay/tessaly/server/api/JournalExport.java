@@ -1,0 +1,75 @@
+package pay.tessaly.server.api;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.shard.JournalPage;
+import pay.tessaly.server.shard.Kinds;
+import pay.tessaly.server.shard.Query;
+
+/** One page of the whole journal. It takes from the ledger shards in turn, so that a busy one can't starve the rest. */
+public final class JournalExport {
+    public static final Route ROUTE =
+            new Route("GET", "/v1/journal", Route.Access.READ, exchange -> new JournalExport(exchange).readNext());
+
+    private static final int MAX_LIMIT = 10_000;
+    private static final int DEFAULT_LIMIT = 100;
+
+    private record Found(int ledgerShard, JournalPage.Row row) {}
+
+    private final Exchange exchange;
+    private final int limit;
+    private final long[] positions;
+    private final ArrayDeque<Shard> unread = new ArrayDeque<>();
+    private final List<Found> found = new ArrayList<>();
+    private int turn;
+
+    private JournalExport(Exchange exchange) {
+        this.exchange = exchange;
+        Target target = exchange.target();
+        List<Shard> shards = exchange.placement().shards(Kinds.LEDGER);
+        Cursor cursor = Cursor.parse(target.parameter("after"), shards.size());
+        int parts = target.whole("parts", 1, MAX_LIMIT, 1);
+        int part = target.whole("part", 0, parts - 1, 0);
+        limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        positions = cursor.positions();
+        turn = cursor.turn();
+        IntStream.range(turn, turn + shards.size())
+                .mapToObj(each -> shards.get(each % shards.size()))
+                .filter(shard -> shard.index() % parts == part)
+                .forEach(unread::add);
+    }
+
+    private void readNext() {
+        Shard shard = unread.poll();
+        if (shard == null) {
+            show(false);
+            return;
+        }
+        exchange.read(shard, new Query.JournalFrom(positions[shard.index()], limit - found.size()), answer -> {
+            JournalPage page = JournalPage.read(answer);
+            page.rows().forEach(row -> found.add(new Found(shard.index(), row)));
+            positions[shard.index()] = page.next();
+            turn = (shard.index() + 1) % positions.length;
+            if (page.more()) {
+                show(true);
+            } else {
+                readNext();
+            }
+        });
+    }
+
+    private void show(boolean more) {
+        exchange.json(200, json -> {
+            Json.objects(
+                    json,
+                    "entries",
+                    found,
+                    each -> Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), json));
+            json.writeStringProperty("next", new Cursor(turn, positions).text()).writeBooleanProperty("more", more);
+        });
+    }
+}

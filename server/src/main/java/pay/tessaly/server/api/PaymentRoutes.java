@@ -1,0 +1,130 @@
+package pay.tessaly.server.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.ledger.Payout;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.server.api.Route.Access;
+import pay.tessaly.server.shard.Kinds;
+
+/** Checkouts, refunds and payouts. */
+public final class PaymentRoutes {
+    private static final Set<String> ORDER_FIELDS =
+            Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture");
+    private static final Set<String> LEG_FIELDS = Set.of("seller", "amount", "fee", "tax");
+    private static final String CHECKOUT = "/v1/checkouts/{id}";
+    private static final String REFUND = "/v1/checkouts/{checkout}/refunds/{id}";
+    private static final String PAYOUT = "/v1/sellers/{seller}/payouts/{id}";
+
+    public static final List<Route> ALL = List.of(
+            new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
+            new Route(
+                    "GET", CHECKOUT, Access.READ, exchange -> checkout(exchange).read()),
+            new Route(
+                    "POST",
+                    CHECKOUT + "/cancel",
+                    Access.CHECKOUT,
+                    exchange -> signal(exchange, CheckoutCommand.Action.CANCEL)),
+            new Route(
+                    "POST",
+                    CHECKOUT + "/capture",
+                    Access.CHECKOUT,
+                    exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
+            new Route("PUT", REFUND, Access.CHECKOUT, PaymentRoutes::askRefund),
+            new Route("GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
+            new Route("PUT", PAYOUT, Access.FINANCE, PaymentRoutes::payOut),
+            new Route("GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
+
+    private PaymentRoutes() {}
+
+    private static void submit(Exchange exchange) {
+        checkout(exchange)
+                .write(new CheckoutCommand.Submit(exchange.target().segment(3), order(exchange.body(ORDER_FIELDS))));
+    }
+
+    private static Order order(Fields body) {
+        String capture = body.has("capture") ? body.text("capture") : "automatic";
+        if (!capture.equals("automatic") && !capture.equals("manual")) {
+            throw body.invalid("capture", "must be automatic or manual");
+        }
+        Order order = new Order(
+                body.id("shopper"),
+                body.currency("currency"),
+                Valid.paymentMethod("payment_method", body.text("payment_method")),
+                (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S),
+                capture.equals("manual"),
+                new ArrayList<>());
+        for (Fields leg : body.objects("legs", Order.MAX_LEGS, LEG_FIELDS)) {
+            String seller = leg.id("seller");
+            long amount = leg.amount("amount");
+            long fee = leg.whole("fee", 0, Split.MAX_AMOUNT, 0);
+            long tax = leg.whole("tax", 0, Split.MAX_AMOUNT, 0);
+            if (fee + tax > amount) {
+                throw leg.invalid("amount", "must be at least fee plus tax");
+            }
+            if (order.legOf(seller) >= 0) {
+                throw leg.invalid("seller", "has another leg in this checkout");
+            }
+            order.legs().add(new Order.Leg(seller, new Split(amount, fee, tax)));
+        }
+        return order;
+    }
+
+    private static void signal(Exchange exchange, CheckoutCommand.Action action) {
+        if (exchange.request().body().length > 0) {
+            // A client that sends an amount expects a partial capture, and mustn't get a whole one.
+            exchange.body(Set.of());
+        }
+        checkout(exchange).write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
+    }
+
+    private static void askRefund(Exchange exchange) {
+        SagaCall<Refund> call = refund(exchange);
+        Fields body = exchange.body(Set.of("seller", "amount"));
+        call.write(new CheckoutCommand.AskRefund(
+                exchange.target().segment(3), exchange.target().segment(5), body.id("seller"), body.amount("amount")));
+    }
+
+    private static void payOut(Exchange exchange) {
+        SagaCall<Payout> call = payout(exchange);
+        Fields body = exchange.body(Set.of("currency", "amount"));
+        call.write(new LedgerCommand.PayOut(
+                exchange.target().segment(3),
+                exchange.target().segment(5),
+                body.currency("currency"),
+                body.amount("amount")));
+    }
+
+    private static SagaCall<Checkout> checkout(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        return new SagaCall<>(
+                exchange, exchange.placement().owner(Kinds.CHECKOUT, id), id, Checkout::read, Views::checkout);
+    }
+
+    private static SagaCall<Refund> refund(Exchange exchange) {
+        String checkout = exchange.id(3, "checkout");
+        return new SagaCall<>(
+                exchange,
+                exchange.placement().owner(Kinds.CHECKOUT, checkout),
+                Saga.key(checkout, exchange.id(5, "id")),
+                Refund::read,
+                Views::refund);
+    }
+
+    private static SagaCall<Payout> payout(Exchange exchange) {
+        String seller = exchange.id(3, "seller");
+        return new SagaCall<>(
+                exchange,
+                exchange.placement().owner(Kinds.LEDGER, seller),
+                Saga.key(seller, exchange.id(5, "id")),
+                Payout::read,
+                Views::payout);
+    }
+}

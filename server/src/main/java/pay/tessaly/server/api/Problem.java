@@ -1,0 +1,70 @@
+package pay.tessaly.server.api;
+
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.json.Json;
+
+/** An error answer, as RFC 9457 has it. Throwing one ends a request. Its detail never repeats what the client sent as a value. */
+public final class Problem extends RuntimeException {
+    private static final String TYPE = "application/problem+json";
+    private static final Headers FINAL = Headers.of("content-type", TYPE);
+    private static final Headers RETRIABLE = Headers.of("content-type", TYPE, "retry-after", "1");
+    private static final Headers CHALLENGE = Headers.of("content-type", TYPE, "www-authenticate", "Bearer");
+
+    private final int status;
+    private final String code;
+
+    public Problem(int status, String code, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    public static Problem invalid(String field, String rule) {
+        return new Problem(422, "invalid_field", field + ' ' + rule);
+    }
+
+    public static Problem notFound(String detail) {
+        return new Problem(404, "not_found", detail);
+    }
+
+    public static Problem unavailable(String detail) {
+        return new Problem(503, "unavailable", detail);
+    }
+
+    /** For any answer but {@code Ok}. */
+    static Problem of(Answer answer) {
+        if (answer instanceof Answer.Refused(boolean overloaded, String detail)) {
+            return overloaded ? new Problem(429, "overloaded", detail) : unavailable(detail);
+        }
+        return new Problem(504, "outcome_unknown", "the request may have been saved; send it again");
+    }
+
+    static Problem of(Verdict verdict) {
+        return switch (verdict) {
+            case NOT_FOUND -> notFound("there is no such resource");
+            case ID_REUSED -> new Problem(409, "id_reused", "this id was used for a different request");
+            case ALREADY_COMPLETED ->
+                new Problem(409, "already_completed", "the checkout's completion is decided; refund it instead");
+            case ALREADY_COMPENSATED ->
+                new Problem(409, "already_compensated", "the checkout's compensation is decided");
+            case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
+            case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
+            case OK -> throw new IllegalArgumentException("not a problem");
+        };
+    }
+
+    Response toResponse() {
+        boolean retriable = status == 429 || status == 503 || status == 504;
+        Headers headers = status == 401 ? CHALLENGE : FINAL;
+        return new Response(
+                status,
+                retriable ? RETRIABLE : headers,
+                Json.object(json -> json.writeNumberProperty("status", status)
+                        .writeStringProperty("code", code)
+                        .writeStringProperty("detail", getMessage())
+                        .writeBooleanProperty("retriable", retriable)));
+    }
+}

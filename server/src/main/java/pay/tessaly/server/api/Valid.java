@@ -1,0 +1,70 @@
+package pay.tessaly.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Currency;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for ids, currencies and payment methods, wherever in a request they stand. */
+public final class Valid {
+    private static final int MAX_ID_CHARS = 64;
+    private static final int MAX_TOKEN_CHARS = 255;
+    private static final Pattern CARD_DIGITS = Pattern.compile("[0-9]{12,19}");
+    private static final Pattern SEPARATORS = Pattern.compile("[\\s.-]");
+    private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private Valid() {}
+
+    public static boolean isId(String text) {
+        boolean valid = !text.isEmpty() && text.length() <= MAX_ID_CHARS;
+        for (int i = 0; valid && i < text.length(); i++) {
+            char c = text.charAt(i);
+            valid = (c < 128 && Character.isLetterOrDigit(c)) || (i > 0 && (c == '_' || c == '.' || c == '-'));
+        }
+        return valid;
+    }
+
+    public static String id(String field, String text) {
+        if (!isId(text)) {
+            throw Problem.invalid(field, "must be 1 to 64 characters of A-Za-z0-9_.- and start with a letter or digit");
+        }
+        return text;
+    }
+
+    public static String currency(String field, @Nullable String text) {
+        String code = text == null ? "" : text.toUpperCase(Locale.ROOT);
+        if (!CURRENCIES.contains(code)) {
+            throw Problem.invalid(field, "must be an ISO 4217 code, such as USD");
+        }
+        return code;
+    }
+
+    static String paymentMethod(String field, String text) {
+        if (text.isEmpty()
+                || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS
+                || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
+            throw Problem.invalid(field, "must be 1 to 255 characters");
+        }
+        if (!Character.isLetter(text.charAt(0))
+                && isCardNumber(SEPARATORS.matcher(text).replaceAll(""))) {
+            throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
+        }
+        return text;
+    }
+
+    /** The right length, and Luhn's check digit. */
+    private static boolean isCardNumber(String digits) {
+        int sum = 0;
+        for (int i = 0; i < digits.length(); i++) {
+            int value = (digits.charAt(digits.length() - 1 - i) - '0') << (i % 2);
+            sum += value / 10 + value % 10;
+        }
+        return sum % 10 == 0 && CARD_DIGITS.matcher(digits).matches();
+    }
+}

@@ -1,0 +1,144 @@
+package pay.tessaly.server.gateway;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.http.HttpClient;
+
+/**
+ * Where all of one lane's gateway calls queue. It keeps them within the gateway's rate, puts work that is under way
+ * before new checkouts, and says when to take no more on.
+ */
+public final class GatewayDesk {
+    /** From deciding to send a request until it can no longer run. */
+    static final long IN_FLIGHT_MS = HttpClient.UNWRITTEN_MS_MAX + Gateway.HELD_UP_MS + 1000;
+
+    /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
+    public static final long MIN_KEY_TTL_MS = 40_000;
+
+    /** An authorization brings about this many calls with it, its own included. */
+    private static final int CALLS_PER_CHECKOUT = 5;
+
+    private static final long DRAIN_MS = 5;
+    private static final double MAX_QUEUE_S = 2;
+
+    /** While calls go unanswered, the backlog is kept to what the gateway has shown that it can do in this time. */
+    private static final double MAX_BACKLOG_S = 12;
+
+    private static final int MIN_BACKLOG_CALLS = 50;
+    private static final long TROUBLE_MS = 10_000;
+    private static final double PEAK_KEPT_PER_S = 0.99;
+
+    private final Loop loop;
+    private final Gateway gateway;
+    private final long keyTtlMs;
+    private final RateLimit limit = new RateLimit();
+    private final ArrayDeque<Resolution> underWay = new ArrayDeque<>();
+    private final ArrayDeque<Resolution> newWork = new ArrayDeque<>();
+    private boolean draining;
+    private long troubleUntilMs = Long.MIN_VALUE;
+    private int owedCalls;
+    private int settledThisSecond;
+    private double peakSettledPerS;
+    private int open;
+    private int unknown;
+
+    /** What the desk has on hand: a second old at most, and readable from any thread. */
+    public record Load(int openCalls, int unknownOutcomes, double callsPerSecondLimit) {}
+
+    private volatile Load load = new Load(0, 0, Double.POSITIVE_INFINITY);
+
+    public GatewayDesk(Loop loop, Gateway gateway, long keyTtlMs) {
+        this.loop = loop;
+        this.gateway = gateway;
+        this.keyTtlMs = keyTtlMs;
+        loop.every(1000, this::onSecond);
+    }
+
+    public Load load() {
+        return load;
+    }
+
+    /** Why no new work should be accepted now, or null. */
+    public @Nullable String whyFull() {
+        if (underWay.size() + newWork.size() * CALLS_PER_CHECKOUT > limit.callsPerSecond() * MAX_QUEUE_S) {
+            return "the card gateway is at its rate limit";
+        }
+        if (owedCalls > MIN_BACKLOG_CALLS + peakSettledPerS * MAX_BACKLOG_S && loop.nowMs() < troubleUntilMs) {
+            return "the card gateway isn't answering, and open payments come first";
+        }
+        return null;
+    }
+
+    public Gateway gateway() {
+        return gateway;
+    }
+
+    long safeWindowMs() {
+        return keyTtlMs - IN_FLIGHT_MS - Gateway.SEARCH_LAG_MS;
+    }
+
+    void enqueue(Resolution resolution) {
+        (resolution.isNewWork() ? newWork : underWay).add(resolution);
+        drain();
+    }
+
+    private void drain() {
+        while (!underWay.isEmpty() || !newWork.isEmpty()) {
+            if (limit.isOn() && !limit.allows(loop.nowMs())) {
+                drainLater();
+                return;
+            }
+            if ((underWay.isEmpty() ? newWork : underWay).remove().proceed()) {
+                limit.onSent();
+            }
+        }
+    }
+
+    private void drainLater() {
+        if (!draining) {
+            draining = true;
+            loop.schedule(DRAIN_MS, () -> {
+                draining = false;
+                drain();
+            });
+        }
+    }
+
+    void observe(Sighting sighting) {
+        if (sighting == Sighting.Nothing.THROTTLED) {
+            limit.onThrottled(loop.nowMs());
+        } else if (sighting == Sighting.Nothing.NO_ANSWER) {
+            troubleUntilMs = loop.nowMs() + TROUBLE_MS;
+        } else if (limit.isOn()) {
+            limit.onAnswered(loop.nowMs());
+        }
+    }
+
+    void opened(Resolution resolution) {
+        open++;
+        owedCalls += weight(resolution);
+    }
+
+    void becameUnknown() {
+        unknown++;
+    }
+
+    void closed(Resolution resolution, boolean settled, boolean wasUnknown) {
+        open--;
+        owedCalls -= weight(resolution);
+        settledThisSecond += settled ? 1 : 0;
+        unknown -= wasUnknown ? 1 : 0;
+    }
+
+    private static int weight(Resolution resolution) {
+        return resolution.isAuthorization() ? CALLS_PER_CHECKOUT : 1;
+    }
+
+    private void onSecond() {
+        peakSettledPerS = Math.max(peakSettledPerS * PEAK_KEPT_PER_S, settledThisSecond);
+        settledThisSecond = 0;
+        limit.onSecond(loop.nowMs());
+        load = new Load(open, unknown, limit.callsPerSecond());
+    }
+}

@@ -1,0 +1,163 @@
+package pay.tessaly.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.json.Json;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The adapter for the gateway protocol that the simulator speaks. */
+public final class HttpGateway implements Gateway {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
+    private static final long TIMEOUT_MS = 5000;
+    private static final long LOG_EVERY_NS = 5_000_000_000L;
+
+    /** An HTTP client for one of the gateway's addresses. */
+    @FunctionalInterface
+    public interface Endpoint {
+        void send(Request request, long timeoutMs, Consumer<Response> then);
+    }
+
+    private final List<Endpoint> endpoints;
+    private final String authorization;
+    private final References references;
+    private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
+
+    /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
+    public HttpGateway(List<Endpoint> endpoints, String key, References references) {
+        this.endpoints = endpoints;
+        this.authorization = "Bearer " + key;
+        this.references = references;
+    }
+
+    @Override
+    public void send(GatewayCall call, Consumer<Sighting> then) {
+        OperationRef ref = call.ref();
+        String reference = references.reference(ref);
+        String path = switch (ref.kind()) {
+            case AUTHORIZATION -> "/v1/authorizations";
+            case CAPTURE -> "/v1/captures";
+            case VOID -> "/v1/voids";
+            case REVERSAL, REFUND -> "/v1/refunds";
+            case PAYOUT -> "/v1/payouts";
+        };
+        Headers headers = Headers.of(
+                "authorization",
+                authorization,
+                "content-type",
+                "application/json",
+                "idempotency-key",
+                References.key(reference));
+        byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
+        exchange(ref, new Request("POST", path, headers, body), HttpGateway::readOperation, then);
+    }
+
+    private static void writeFields(GatewayCall call, JsonGenerator json) {
+        OperationRef ref = call.ref();
+        if (ref.kind() != OperationRef.Kind.VOID) {
+            json.writeNumberProperty("amount", call.amount());
+        }
+        switch (ref.kind()) {
+            case AUTHORIZATION ->
+                label(
+                        "checkout",
+                        ref.owner(),
+                        json.writeStringProperty("currency", call.currency())
+                                .writeStringProperty("payment_method", call.subject()));
+            case CAPTURE -> label("seller", ref.part(), json.writeStringProperty("authorization", call.subject()));
+            case VOID -> json.writeStringProperty("authorization", call.subject());
+            case REVERSAL -> json.writeStringProperty("capture", call.subject());
+            case REFUND -> label("refund", ref.part(), json.writeStringProperty("capture", call.subject()));
+            case PAYOUT ->
+                label(
+                        "payout",
+                        ref.part(),
+                        json.writeStringProperty("currency", call.currency())
+                                .writeStringProperty("destination", ref.owner()));
+        }
+    }
+
+    private static void label(String name, String value, JsonGenerator json) {
+        json.writeObjectPropertyStart("metadata")
+                .writeStringProperty(name, value)
+                .writeEndObject();
+    }
+
+    @Override
+    public void search(OperationRef ref, Consumer<Sighting> then) {
+        get(ref, "/v1/operations?reference=" + references.reference(ref), HttpGateway::readSearch, then);
+    }
+
+    @Override
+    public void read(OperationRef ref, String operation, Consumer<Sighting> then) {
+        get(ref, "/v1/operations/" + URLEncoder.encode(operation, UTF_8), HttpGateway::readOperation, then);
+    }
+
+    private void get(OperationRef ref, String target, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
+        exchange(ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
+    }
+
+    private void exchange(
+            OperationRef ref, Request request, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
+        Endpoint endpoint =
+                endpoints.get(endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size()));
+        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(request, response, reader)));
+    }
+
+    private Sighting interpret(Request request, Response response, Function<byte[], Sighting> reader) {
+        try {
+            return switch (response.status()) {
+                case 200, 202 -> reader.apply(response.body());
+                case 429, 503 -> Sighting.Nothing.THROTTLED;
+                case 500 -> request.method().equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
+                case 400, 401, 404, 422 -> complain(request, "status " + response.status());
+                default -> Sighting.Nothing.NO_ANSWER;
+            };
+        } catch (JacksonException | MalformedException _) {
+            return complain(request, "a body that isn't an operation");
+        }
+    }
+
+    /** The body isn't logged, since it may repeat the payment method. */
+    private Sighting complain(Request request, String what) {
+        if (System.nanoTime() - loggedAtNs >= LOG_EVERY_NS) {
+            loggedAtNs = System.nanoTime();
+            LOG.warn(
+                    "the gateway answered {} {} with {}; check --gateway and TPAY_GATEWAY_KEY",
+                    request.method(),
+                    request.target(),
+                    what);
+        }
+        return Sighting.Nothing.NO_ANSWER;
+    }
+
+    private static Sighting readOperation(byte[] body) {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            parser.nextToken();
+            return GatewayOperation.read(parser).sighting();
+        }
+    }
+
+    private static Sighting readSearch(byte[] body) {
+        try (JsonParser parser = Json.field(body, "operations", JsonToken.START_ARRAY)) {
+            return parser.nextToken() == JsonToken.END_ARRAY
+                    ? Sighting.Nothing.NOT_FOUND
+                    : GatewayOperation.read(parser).sighting();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package pay.tessaly.server.gateway;
+
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * Drives one gateway call to its outcome, without ever letting its key move money twice.
+ *
+ * <p>The gateway forgets a key after a while, and a request that arrives later runs as new. So a request is sent only
+ * within the <em>safe window</em> of a moment at which the operation is known not to have existed: the commit of the
+ * intent, or a search that found nothing. Whatever was made since is still remembered when the request arrives. Once
+ * the window has passed, a search comes first. The window is timed on this node's own steady clock.
+ */
+final class Resolution {
+    private static final long SLACK_MS = 250;
+    private static final long LEASE_WAIT_MS = 25;
+    private static final long FIRST_PAUSE_MS = 200;
+    private static final long MAX_PAUSE_MS = 4000;
+
+    /** A pending operation usually calls back before this. */
+    private static final long FIRST_POLL_MS = 2000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Driver driver;
+    private final GatewayCall call;
+
+    /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
+    private final long firstWindowEndMs;
+
+    private long safeUntilMs;
+    private long lastSentMs;
+
+    /** For a spoiled key: a search that starts at this time or later, and finds nothing, proves the key dead. */
+    private long provableAtMs = NEVER;
+
+    private @Nullable String pending;
+    private int pauses;
+    private boolean unknown;
+    private boolean over;
+
+    /** @param ageMs at least as long as has passed since the intent was committed */
+    Resolution(Driver driver, GatewayCall call, long ageMs) {
+        this.driver = driver;
+        this.call = call;
+        firstWindowEndMs = driver.loop().nowMs() + driver.desk().safeWindowMs() - ageMs;
+        safeUntilMs = firstWindowEndMs;
+        driver.desk().opened(this);
+    }
+
+    /** A new checkout's first call, which yields to all other work. */
+    boolean isNewWork() {
+        return pauses == 0 && isAuthorization();
+    }
+
+    boolean isAuthorization() {
+        return call.ref().kind() == OperationRef.Kind.AUTHORIZATION;
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void startAfter(long delayMs) {
+        if (delayMs == 0) {
+            driver.desk().enqueue(this);
+        } else {
+            driver.loop().schedule(delayMs, () -> driver.desk().enqueue(this));
+        }
+    }
+
+    /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
+    boolean proceed() {
+        if (over) {
+            return false;
+        }
+        if (!driver.leader().holdsLease()) {
+            startAfter(LEASE_WAIT_MS);
+            return false;
+        }
+        Gateway gateway = driver.desk().gateway();
+        long nowMs = driver.loop().nowMs();
+        Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
+        if (pending != null) {
+            gateway.read(call.ref(), pending, then);
+        } else if (provableAtMs != NEVER || nowMs >= safeUntilMs) {
+            gateway.search(call.ref(), then);
+        } else {
+            lastSentMs = nowMs;
+            gateway.send(call, then);
+        }
+        return true;
+    }
+
+    private void onSighting(Sighting sighting, long askedMs) {
+        driver.desk().observe(sighting);
+        switch (sighting) {
+            case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
+            case Sighting.Pending(String operation) -> {
+                pending = operation;
+                retry(FIRST_POLL_MS);
+            }
+            case Sighting.Nothing.NOT_FOUND -> onNotFound(askedMs);
+            case Sighting.Nothing.KEY_SPOILED -> onSpoiled();
+            case Sighting.Nothing.THROTTLED -> retry(0);
+            case Sighting.Nothing.NO_ANSWER -> {
+                markUnknown();
+                retry(0);
+            }
+        }
+    }
+
+    /** Within the first window, a copy that is held up will meet the same error. Later it might run as new, so it is outwaited. */
+    private void onSpoiled() {
+        long nowMs = driver.loop().nowMs();
+        long lastRunMs = nowMs < firstWindowEndMs ? nowMs : lastSentMs + GatewayDesk.IN_FLIGHT_MS;
+        provableAtMs = lastRunMs + Gateway.SEARCH_LAG_MS + SLACK_MS;
+        markUnknown();
+        retry(Gateway.SEARCH_LAG_MS + SLACK_MS);
+    }
+
+    private void onNotFound(long askedMs) {
+        if (provableAtMs == NEVER) {
+            safeUntilMs = askedMs + driver.desk().safeWindowMs();
+            startAfter(0);
+        } else if (askedMs < provableAtMs) {
+            retry(0);
+        } else if (!over) {
+            driver.report(this, new Outcome(call.ref(), Outcome.Result.KEY_DEAD, ""));
+        }
+    }
+
+    private void retry(long atLeastMs) {
+        if (!over) {
+            startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
+        }
+    }
+
+    static long pauseMs(int pausesBefore, RandomGenerator random) {
+        long ceilingMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS << Math.min(pausesBefore, Byte.SIZE));
+        return random.nextLong(ceilingMs / 2, ceilingMs);
+    }
+
+    private void markUnknown() {
+        if (!unknown && !over) {
+            unknown = true;
+            driver.desk().becameUnknown();
+        }
+    }
+
+    void end(boolean settled) {
+        if (!over) {
+            over = true;
+            driver.desk().closed(this, settled, unknown);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package pay.tessaly.server.gateway;
+
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/** What one exchange with the gateway showed of an operation. */
+public sealed interface Sighting {
+    record Decided(boolean succeeded, String operation) implements Sighting {
+        public Outcome toOutcome(OperationRef ref) {
+            return new Outcome(ref, succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED, operation);
+        }
+    }
+
+    record Pending(String operation) implements Sighting {}
+
+    /** None of these means that the operation failed. */
+    enum Nothing implements Sighting {
+        /** A search found none. A request that is held up may still make one. */
+        NOT_FOUND,
+        /** The key gives only an error from now on. The operation exists already, or never will while the key is remembered. */
+        KEY_SPOILED,
+        /** The gateway is over its capacity. */
+        THROTTLED,
+        /** No answer, or one that says nothing. */
+        NO_ANSWER
+    }
+}

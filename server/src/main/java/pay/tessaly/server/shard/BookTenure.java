@@ -1,0 +1,110 @@
+package pay.tessaly.server.shard;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.cluster.service.Tenure;
+import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.server.gateway.Driver;
+
+/** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
+abstract class BookTenure implements Tenure, Effects {
+    /** Commits this slow mean that the nodes have more work than they can do. */
+    private static final long MAX_BACKLOG_MS = 150;
+
+    final Site site;
+    final Leader leader;
+    private final Book book;
+    private final Driver driver;
+    private final Watches watches;
+    private boolean ended;
+
+    BookTenure(Site site, Leader leader, Book book) {
+        this.site = site;
+        this.leader = leader;
+        this.book = book;
+        Lane lane = site.lane();
+        watches = new Watches(lane.loop());
+        driver = new Driver(
+                site.desk(),
+                lane.loop(),
+                leader,
+                outcome -> lane.router().write(site.shard().id(), Command.settle(outcome), _ -> {}));
+        book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
+    }
+
+    /** The key of the saga that this command would start, or null if it starts none. */
+    abstract @Nullable String sagaStartedBy(Decoder command);
+
+    /** Answers the queries that only this kind of shard knows. */
+    abstract Reply answer(Query query);
+
+    /** Why no new saga should start now, or null. */
+    @Nullable
+    String whyFull() {
+        if (leader.isDiskNearlyFull()) {
+            return "the node's disk is nearly full";
+        }
+        return leader.backlogMs() > MAX_BACKLOG_MS
+                ? "the cluster is at its capacity"
+                : site.desk().whyFull();
+    }
+
+    /** Only new sagas are ever refused. Whatever helps to finish an open one gets through. */
+    @Override
+    public @Nullable Answer refusal(Decoder command) {
+        String why = whyFull();
+        String key = why == null ? null : sagaStartedBy(command);
+        return why == null || key == null || book.find(key) != null ? null : Answer.overloaded(why);
+    }
+
+    @Override
+    public void read(Decoder in, Consumer<Answer> reply) {
+        Query query = Query.read(in);
+        if (query instanceof Query.Find find) {
+            watches.answer(find, book.find(find.key()), reply);
+        } else {
+            reply.accept(Answer.ok(answer(query)::writeReply));
+        }
+    }
+
+    @Override
+    public void opened(GatewayCall call) {
+        driver.start(call);
+    }
+
+    @Override
+    public void settled(OperationRef ref) {
+        driver.settled(ref);
+    }
+
+    @Override
+    public void changed(Saga saga) {
+        watches.changed(saga);
+    }
+
+    @Override
+    public void tick() {
+        watches.expire();
+    }
+
+    @Override
+    public void end() {
+        ended = true;
+        driver.end();
+        watches.end();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+}

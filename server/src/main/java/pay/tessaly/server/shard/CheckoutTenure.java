@@ -1,0 +1,84 @@
+package pay.tessaly.server.shard;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
+final class CheckoutTenure extends BookTenure {
+    /** These two bound the shard's memory. */
+    private static final int MAX_OPEN_CHECKOUTS = 100_000;
+
+    private static final int MAX_OUTBOX_ENTRIES = 20_000;
+    private static final long EXPIRE_EVERY_MS = 500;
+
+    private final Orchestrator orchestrator;
+    private final OutboxRelay relay;
+    private long nextExpiryMs = Long.MIN_VALUE;
+
+    CheckoutTenure(Site site, Leader leader, Orchestrator orchestrator) {
+        super(site, leader, orchestrator);
+        this.orchestrator = orchestrator;
+        relay = new OutboxRelay(site, leader, orchestrator.outbox());
+    }
+
+    @Override
+    @Nullable
+    String whyFull() {
+        if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
+            return "the ledger is behind";
+        }
+        return orchestrator.openCheckouts().size() > MAX_OPEN_CHECKOUTS
+                ? "too many checkouts are open"
+                : super.whyFull();
+    }
+
+    @Override
+    @Nullable
+    String sagaStartedBy(Decoder command) {
+        return switch (CheckoutCommand.read(command)) {
+            case CheckoutCommand.Submit submit -> submit.id();
+            case CheckoutCommand.AskRefund refund -> Saga.key(refund.checkout(), refund.id());
+            default -> null;
+        };
+    }
+
+    @Override
+    Reply answer(Query query) {
+        return Verdict.NOT_FOUND;
+    }
+
+    @Override
+    public void queued(int ledgerShard) {
+        relay.pushSoon();
+    }
+
+    @Override
+    public void tick() {
+        super.tick();
+        relay.pushSoon();
+        Loop loop = site.lane().loop();
+        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {
+            nextExpiryMs = loop.nowMs() + EXPIRE_EVERY_MS;
+            long wallMs = loop.wallMs();
+            for (Checkout checkout : orchestrator.openCheckouts()) {
+                if (checkout.isOverdue(wallMs)) {
+                    leader.propose(new CheckoutCommand.Signal(checkout.key(), CheckoutCommand.Action.EXPIRE));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void end() {
+        super.end();
+        relay.end();
+    }
+}

@@ -1,0 +1,51 @@
+package pay.tessaly.server.shard;
+
+import java.util.List;
+import pay.tessaly.base.Archive;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Service;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.gateway.GatewayDesk;
+
+/** The two kinds of shard. Their names are also the roles that a node can have. */
+public final class Kinds {
+    public static final String CHECKOUT = "orchestrator";
+    public static final String LEDGER = "ledger";
+    public static final List<String> ALL = List.of(CHECKOUT, LEDGER);
+
+    /** Ledger shards stay few, so that outbox batches stay full and platform balances cheap to read. */
+    private static final int MAX_LEDGER_SHARDS = 48;
+
+    private static final int MAX_CHECKOUT_SHARDS = 2048;
+
+    private Kinds() {}
+
+    /** A count of 0 is chosen to suit the nodes. */
+    public static Founding founding(int nodes, int checkoutShards, int ledgerShards) {
+        return new Founding(
+                nodes,
+                List.of(
+                        new Founding.Kind(CHECKOUT, checkoutShards, MAX_CHECKOUT_SHARDS),
+                        new Founding.Kind(LEDGER, ledgerShards, MAX_LEDGER_SHARDS)));
+    }
+
+    /** The kind of shard whose saga makes this operation. */
+    public static String of(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
+    }
+
+    public static Service create(Lane lane, Shard shard, Archive archive, GatewayDesk desk) {
+        Site site = new Site(lane, shard, archive, desk);
+        if (shard.kind().equals(LEDGER)) {
+            Ledger ledger = new Ledger(archive);
+            return new BookService(ledger, leader -> new LedgerTenure(site, leader, ledger));
+        }
+        Orchestrator orchestrator =
+                new Orchestrator(archive, lane.view().placement().shards(LEDGER).size());
+        return new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator));
+    }
+}

@@ -1,0 +1,62 @@
+package pay.tessaly.server.shard;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.saga.Saga;
+
+/** What can be read from a shard. Each answer starts with a {@link Verdict}. */
+public sealed interface Query extends Encodable {
+    /** What a read of a saga waits for. */
+    enum Until {
+        NOW,
+        AUTHORIZED,
+        FINAL;
+
+        static final List<Until> ALL = List.of(values());
+
+        public boolean holdsFor(Saga saga) {
+            return switch (this) {
+                case NOW -> true;
+                case AUTHORIZED ->
+                    !(saga instanceof Checkout checkout) || checkout.phase() != Checkout.Phase.AUTHORIZING;
+                case FINAL -> saga.isFinal();
+            };
+        }
+    }
+
+    record Find(String key, Until until, long holdMs) implements Query {}
+
+    record SellerTotals(String seller, String currency) implements Query {}
+
+    record ShardTotals() implements Query {}
+
+    record JournalFrom(long position, int limit) implements Query {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Find(String key, Until until, long holdMs) ->
+                out.number(0).text(key).choice(until).number(holdMs);
+            case SellerTotals(String seller, String currency) ->
+                out.number(1).text(seller).text(currency);
+            case ShardTotals() -> out.number(2);
+            case JournalFrom(long position, int limit) ->
+                out.number(3).number(position).number(limit);
+        }
+    }
+
+    static Query read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
+            case 1 -> new SellerTotals(in.text(), in.text());
+            case 2 -> new ShardTotals();
+            case 3 -> new JournalFrom(in.number(), in.count());
+            default -> throw MalformedException.unknown("query", tag);
+        };
+    }
+}
