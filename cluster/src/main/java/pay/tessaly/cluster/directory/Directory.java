@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -10,7 +12,7 @@ import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.service.Tenure;
 
-/** The directory's state machine. Its state is the placement, and its one command is the next version of that. */
+/** The directory's state machine. Its state is the placement. */
 public final class Directory implements Service {
     private final Lane lane;
     private final Consumer<Placement> onChange;
@@ -23,11 +25,20 @@ public final class Directory implements Service {
 
     @Override
     public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-        Placement next = Placement.read(command);
-        if (committed == null || next.version() == committed.version() + 1) {
-            committed = next;
-            onChange.accept(next);
+        switch (DirectoryCommand.read(command)) {
+            case DirectoryCommand.Replace(Placement next) -> {
+                if (committed == null || next.version() == committed.version() + 1) {
+                    adopt(next);
+                }
+            }
+            case DirectoryCommand.Configure(String name, String value) ->
+                adopt(requireNonNull(committed).configured(name, value));
         }
+    }
+
+    private void adopt(Placement next) {
+        committed = next;
+        onChange.accept(next);
     }
 
     /** Until its first command, that is the placement that the cluster was founded with. */
@@ -44,7 +55,7 @@ public final class Directory implements Service {
 
     @Override
     public void load(Decoder image) {
-        apply(image, 0, null);
+        adopt(Placement.read(image));
     }
 
     @Override

@@ -47,7 +47,7 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
                     load,
                     shards);
         }
-        return new Placement(clusterId, 1, false, members, shards);
+        return new Placement(clusterId, 1, false, members, shards, Map.of());
     }
 
     /** Each seat goes to the node with the fewest so far, in a zone that the shard isn't in yet if there is one. */

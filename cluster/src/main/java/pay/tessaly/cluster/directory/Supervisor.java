@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
@@ -38,8 +39,8 @@ final class Supervisor implements Tenure {
     }
 
     @Override
-    public Answer refusal(Decoder command) {
-        return Answer.unavailable("only the directory's leader changes the placement");
+    public @Nullable Answer refusal(Decoder command) {
+        return directory.placement().isFounded() ? null : Answer.unavailable("the cluster is being founded");
     }
 
     @Override
@@ -81,8 +82,7 @@ final class Supervisor implements Tenure {
                 || !List.copyOf(members.values()).equals(List.copyOf(placement.members()));
         if (changed && proposedVersion <= placement.version()) {
             proposedVersion = placement.version() + 1;
-            leader.propose(new Placement(
-                    placement.clusterId(), proposedVersion, founded, members.values(), placement.shards()));
+            leader.propose(new DirectoryCommand.Replace(placement.next(founded, members.values(), placement.shards())));
         }
     }
 

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -21,19 +23,44 @@ public final class Placement implements Encodable {
     private final boolean founded;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final List<Shard> shards;
+    private final NavigableMap<String, String> settings;
     private final Map<String, List<Shard>> byKind;
 
     /**
      * @param founded whether every shard has had a leader. Before that no client is served, so an empty replica has lost nothing
      * @param shards in the order of their ids, from 0
      */
-    public Placement(long clusterId, long version, boolean founded, Collection<Member> members, List<Shard> shards) {
+    public Placement(
+            long clusterId,
+            long version,
+            boolean founded,
+            Collection<Member> members,
+            List<Shard> shards,
+            Map<String, String> settings) {
+        this.settings = Collections.unmodifiableNavigableMap(new TreeMap<>(settings));
         this.clusterId = clusterId;
         this.version = version;
         this.founded = founded;
         members.forEach(member -> this.members.put(member.name(), member));
         this.shards = List.copyOf(shards);
         byKind = shards.stream().collect(Collectors.groupingBy(Shard::kind));
+    }
+
+    /** The next version, with these members and shards. */
+    public Placement next(boolean nowFounded, Collection<Member> nextMembers, List<Shard> nextShards) {
+        return new Placement(clusterId, version + 1, nowFounded, nextMembers, nextShards, settings);
+    }
+
+    /** The next version, with a setting changed. An empty value removes it. */
+    public Placement configured(String name, String value) {
+        Map<String, String> changed = new TreeMap<>(settings);
+        changed.compute(name, (_, _) -> value.isEmpty() ? null : value);
+        return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
+    }
+
+    /** A few small values that every node needs, such as keys. They reach all nodes within about a second. */
+    public NavigableMap<String, String> settings() {
+        return settings;
     }
 
     public long clusterId() {
@@ -91,9 +118,17 @@ public final class Placement implements Encodable {
                 .flag(founded)
                 .list(members.values(), Member::write)
                 .list(shards, Shard::write);
+        out.list(settings.entrySet(), (setting, to) -> to.text(setting.getKey()).text(setting.getValue()));
     }
 
     public static Placement read(Decoder in) {
-        return new Placement(in.number(), in.number(), in.flag(), in.list(Member::read), in.list(Shard::read));
+        return new Placement(
+                in.number(),
+                in.number(),
+                in.flag(),
+                in.list(Member::read),
+                in.list(Shard::read),
+                in.list(from -> Map.entry(from.text(), from.text())).stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 }

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -73,6 +74,18 @@ public final class Exchange {
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
         lane.router().write(shard.id(), command, answer -> run(() -> then.accept(open(answer))));
+    }
+
+    /** Changes one of {@link Placement#settings}. An empty value removes it. */
+    public void configure(String name, String value, Runnable then) {
+        lane.router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryCommand.Configure(name, value),
+                        answer -> run(() -> {
+                            body(answer);
+                            then.run();
+                        }));
     }
 
     /** Like {@link #write}, for a query. */

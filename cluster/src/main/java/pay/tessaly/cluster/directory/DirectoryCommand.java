@@ -1,0 +1,34 @@
+package pay.tessaly.cluster.directory;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+
+/** Everything that can change the directory. */
+public sealed interface DirectoryCommand extends Encodable {
+    /** From the directory's own leader. It is ignored unless it is the very next version. */
+    record Replace(Placement next) implements DirectoryCommand {}
+
+    /** Sets one of the cluster's settings, or with an empty value removes it. The answer is empty. */
+    record Configure(String name, String value) implements DirectoryCommand {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Replace(Placement next) -> next.write(out.number(0));
+            case Configure(String name, String value) ->
+                out.number(1).text(name).text(value);
+        }
+    }
+
+    static DirectoryCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Replace(Placement.read(in));
+            case 1 -> new Configure(in.text(), in.text());
+            default -> throw MalformedException.unknown("directory command", tag);
+        };
+    }
+}
