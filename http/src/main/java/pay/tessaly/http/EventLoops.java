@@ -12,12 +12,4 @@ public final class EventLoops {
     public static EventLoopGroup create(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
     }
-
-    /** Loops that trade up to {@code intervalUs} of latency for fewer wake-ups when they are busy. */
-    public static EventLoopGroup createPaced(String name, int threads, long intervalUs) {
-        return new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory(name),
-                EpollIoHandler.newFactory(0, () -> new Pacing(intervalUs * 1000)));
-    }
 }
