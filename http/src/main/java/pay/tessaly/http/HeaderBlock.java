@@ -15,26 +15,39 @@ import java.util.function.BiConsumer;
 
 /** Gathers one message's fields and compresses them. Only fields whose values repeat enter HPACK's table. */
 final class HeaderBlock implements BiConsumer<String, String> {
-    private static final Set<AsciiString> REPEATING = Set.of(
-            AsciiString.cached(":method"),
-            AsciiString.cached(":scheme"),
-            AsciiString.cached(":authority"),
-            AsciiString.cached(":status"),
-            AsciiString.cached("authorization"),
-            AsciiString.cached("content-type"),
-            AsciiString.cached("retry-after"));
-    private static final int CACHED_TEXTS_MAX = 256;
+    private static final Set<String> REPEATING =
+            Set.of(":method", ":scheme", ":authority", ":status", "authorization", "content-type", "retry-after");
+    private static final int CACHED_NAMES_MAX = 64;
 
-    private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder(
-            (name, _) -> !REPEATING.contains(AsciiString.of(name)), true, 16, Integer.MAX_VALUE);
-    private final Map<String, AsciiString> cached = new HashMap<>();
+    private final DefaultHttp2HeadersEncoder encoder =
+            new DefaultHttp2HeadersEncoder((name, _) -> !isRepeating(name), true, 16, Integer.MAX_VALUE);
+    private final Map<String, Field> byName = new HashMap<>();
+    private final List<AsciiString> repeatingNames = new ArrayList<>();
     private final List<AsciiString> fields = new ArrayList<>();
+
+    /** A name and its latest value, which the next message is likely to have too. */
+    private static final class Field {
+        final AsciiString name;
+        String text = "";
+        AsciiString value = AsciiString.EMPTY_STRING;
+
+        Field(AsciiString name) {
+            this.name = name;
+        }
+    }
 
     @Override
     public void accept(String name, String value) {
-        AsciiString asciiName = repeated(name);
-        fields.add(asciiName);
-        fields.add(REPEATING.contains(asciiName) ? repeated(value) : ascii(value));
+        Field field = byName.get(name);
+        if (field == null) {
+            field = learn(name);
+        }
+        if (!field.text.equals(value)) {
+            field.text = value;
+            field.value = ascii(value);
+        }
+        fields.add(field.name);
+        fields.add(field.value);
     }
 
     void resizeTable(long bytes) throws Http2Exception {
@@ -50,11 +63,24 @@ final class HeaderBlock implements BiConsumer<String, String> {
         fields.clear();
     }
 
-    private AsciiString repeated(String text) {
-        if (cached.size() >= CACHED_TEXTS_MAX) {
-            cached.clear();
+    private Field learn(String name) {
+        var field = new Field(ascii(name));
+        if (byName.size() < CACHED_NAMES_MAX) {
+            byName.put(name, field);
+            if (REPEATING.contains(name)) {
+                repeatingNames.add(field.name);
+            }
         }
-        return cached.computeIfAbsent(text, HeaderBlock::ascii);
+        return field;
+    }
+
+    private boolean isRepeating(CharSequence name) {
+        for (AsciiString repeating : repeatingNames) {
+            if (repeating == name) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static AsciiString ascii(String text) {
