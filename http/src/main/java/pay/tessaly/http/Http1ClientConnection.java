@@ -47,6 +47,16 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
 
     @Override
     public void begin(Request request, Call call) {
+        current = call;
+        try {
+            channel.writeAndFlush(encode(request), channel.voidPromise());
+        } catch (IllegalArgumentException invalid) {
+            ConnectionErrors.log(channel, invalid);
+            channel.close();
+        }
+    }
+
+    private DefaultFullHttpRequest encode(Request request) {
         var message = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(request.method()),
@@ -56,8 +66,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
         message.headers()
                 .set(HttpHeaderNames.HOST, origin.authority())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
-        current = call;
-        channel.writeAndFlush(message, channel.voidPromise());
+        return message;
     }
 
     @Override

@@ -67,6 +67,16 @@ class HttpClientTest {
     }
 
     @Test
+    void aHeaderThatWouldSplitTheRequestFailsTheCall() {
+        var request = Request.get("/", Headers.of("x-note", "a\r\nb: c"));
+        assertThat(fixture.send(fixture.client(Protocol.HTTP_1_1), request, 20_000)
+                        .join()
+                        .status())
+                .isZero();
+        assertThat(fixture.handled).hasValue(0);
+    }
+
+    @Test
     void holdsSixtyThousandCallsOpen() {
         HttpClient client = fixture.client(Protocol.HTTP_2);
         var calls = IntStream.rangeClosed(1, 20)
