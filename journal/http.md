@@ -1,0 +1,77 @@
+# CPU per HTTP call, and the simulated gateway's speed
+
+A checkout is one server call and five client calls. The prototype, on Netty's usual HTTP/2 API, cost 18 us and 21 us
+for each: 123 us, of a budget of 265 us for the whole checkout. The aim was under 5 us a call.
+
+All figures are from a shared, busy 32-core virtual machine. Rows in one table ran side by side; figures from different
+tables don't compare well.
+
+## The codec
+
+`CallCostBenchmark` (in the `http` module's tests) sends a burst about every millisecond over loopback, with a 150-byte
+request, a fresh idempotency key and a 230-byte answer. It reports each event loop's CPU, system time included. It
+parses no JSON, where the prototype did.
+
+| Client / server, us a call | Bursts of 200, two runs | Bursts of 25 | One at a time |
+| --- | --- | --- | --- |
+| `Http2ConnectionHandler` with a frame listener, uniform distributor and no Huffman coding; no timeouts or limits (2e5d4b7) | 4.7 / 5.0; 4.1 / 4.2 | 9.3 / 8.2 | 115 / 86 |
+| **Netty's frame reader and HPACK, our own stream table, frames appended to one buffer** | 1.9 / 2.0; 1.8 / 2.1 | 6.3 / 4.9 | 94 / 58 |
+
+Netty's HTTP/1.1 codec, in a separate run with bursts of 25, cost 30 / 23 us: it needs a write and a read for each call.
+
+The second row won. Netty's writer takes several buffers and promises for each frame, and its connection layer keeps a
+state machine and a flow controller for each stream. Our messages are whole, so a stream is one small object, and it
+needs no guard against rapid resets, which would disconnect honest clients in a brownout. The price is about 300 lines
+of our own for frame headers, settings and send windows. Netty still parses and checks everything that a peer sends.
+Any protocol error ends the connection, not just the stream.
+
+With full bursts, the profile's largest item was preparing and encoding headers: 43% of the client. Keeping each
+field's latest value, for one look-up a field in place of three, took the client from 2.1-2.2 us to 1.6-1.9 us and the
+server from 2.0-2.1 us to 1.7-1.8 us (three runs each).
+
+## The wrong guess: the codec is not the largest cost
+
+A call costs about 1.5 us, plus its share of a wake-up, a read and a write, which together take **60 to 150 us** on this
+machine. So the aim is met only when some 30 calls share a wake-up. What matters most is that callers send in batches
+and that a node runs few, busy loops. The client stays on one connection until it is full for the same reason.
+
+Answers are harder to batch. With a 450 ms gateway and 1,000 streams a connection, one loop at 20,000 calls a second
+has about 11 connections, and each read brings about two answers. We tried loops that nap rather than wait for I/O
+more than once an interval (2834b02). These figures are the whole client process against the simulated gateway at that
+rate, building its requests included, in two 5 s windows:
+
+| Interval | none | 0.5 ms | 1 ms | 2 ms |
+| --- | --- | --- | --- | --- |
+| us a call | 12.3, 10.2 | 14.4, 14.5 | 9.2, 9.9 | 7.2, 5.8 |
+
+A short nap is just one more wake-up. A 2 ms nap saves about 24 us a checkout but can add 2 ms at every hop, and a loop
+that is short of CPU batches by itself. It was removed. It was not tried in a whole node, where peers and the disk wake
+the loop too. The simulator's timers have 1 ms slots; wider ones would make a node look cheaper than it is.
+
+## The simulated gateway
+
+It had to carry 500,000 calls a second on 8 cores and keep 120 million operations. The load was an authorization and
+four captures for each checkout, at 450 ms median latency, from a throwaway driver on 8 other cores.
+
+| Version | Calls a second | us a call |
+| --- | --- | --- |
+| Indexes on the heap; ZGC free to grow to 50 GB | 28,000 to 142,000, most calls failing | 31-138 |
+| The same with G1, huge pages and no fixed limit | 175,000 to 280,000 | 25-36 |
+| Indexes off the heap, Jackson's buffers per thread, a shorter shared lock; ZGC in 3 GB | 190,000 to 250,000, with allocation stalls | 23-26 |
+| **The same with G1 and huge pages in 3 GB** | 500,000 on 7.6 cores | 15 |
+
+We expected locks to be the limit. The second row's profile showed instead the first touch of fresh heap pages (18%) and
+Jackson's shared pool of buffers (10%). So everything that grows lives outside the heap, and a small heap is reused.
+The last row was held for only 5 to 10 s at the end of a ramp, twice. A longer run failed when other work left the
+gateway about 2 of its 8 cores, so that rate is not shown for a long sale.
+
+G1 paused for 45-65 ms about every 0.7 s at that rate, copying the calls that wait out their latency. Such a call has
+since been cut to three objects; the effect on pauses was not measured on a quiet machine. A request that arrives
+during a pause counts against the cluster's overhead, so several gateway processes are better than one near its limit.
+
+An operation takes 157 bytes, measured over 8 million with 36-character references: 19 GB for 120 million. It is a
+64-byte record with its labels, a slot in each of two hash tables, and a feed row. Ids need no table, because an id is
+the record's position, scrambled.
+
+Reading the record back one page after another cost 2.9 us an operation. Pages are now numbered and fetched 16 at a
+time, which gave 1.8 us on an overloaded machine.
