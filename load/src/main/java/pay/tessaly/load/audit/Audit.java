@@ -24,14 +24,15 @@ public final class Audit {
         InParallel.run(records, record -> record.read(gateway::add));
 
         JournalFacts journal = new JournalFacts(history, gateway, skewUs);
-        long entries = 0;
+        LedgerAudit books = new LedgerAudit(history, journal, ledger);
         try {
-            entries = new LedgerAudit(history, journal, ledger).run();
+            books.run();
         } catch (IOException e) {
+            journal.markPartlyRead();
             history.findings()
                     .broken(
                             Promise.TOTALS,
-                            "the ledger could not be read in full, so entries will seem to be missing: "
+                            "the ledger could not be read in full, so entries, clearing and balance reads were not all checked: "
                                     + e.getMessage());
         }
         if (gateway.strangers() + journal.strangers() > 0) {
@@ -45,6 +46,6 @@ public final class Audit {
         Arrays.parallelSetAll(checkoutFinalUs, new CheckoutAudit(history, gateway, journal, skewUs)::check);
         long[] transferFinalUs = new long[history.transferCount()];
         Arrays.parallelSetAll(transferFinalUs, new TransferAudit(history, gateway, journal, skewUs)::check);
-        return new Outcomes(history, gateway, checkoutFinalUs, transferFinalUs, entries);
+        return new Outcomes(history, gateway, checkoutFinalUs, transferFinalUs, books.entries());
     }
 }

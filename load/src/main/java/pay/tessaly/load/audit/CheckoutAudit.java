@@ -82,8 +82,8 @@ final class CheckoutAudit {
                     + " capture_held and " + reversed + " capture_reversed";
             require(once, Promise.ONCE, checkout, facts);
             require(meant, Promise.MEANING, checkout, facts);
-            require(listed, Promise.ENTRIES, checkout, facts);
-            require(cleared, Promise.CLEARING, checkout, facts);
+            require(listed || !journal.isWhole(), Promise.ENTRIES, checkout, facts);
+            require(cleared || !journal.isWhole(), Promise.CLEARING, checkout, facts);
         }
         return sales + held + reversed > 0;
     }

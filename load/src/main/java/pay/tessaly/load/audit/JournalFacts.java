@@ -33,6 +33,7 @@ final class JournalFacts {
     private final AtomicLongArray lastPostedUs;
     private final Transfer.@Nullable Returned[] returned;
     private final LongAdder strangers = new LongAdder();
+    private boolean isWhole = true;
 
     /** Each owner has three kinds of entry, which are consecutive in {@link EntryKind}. */
     private static final class Counts {
@@ -170,6 +171,15 @@ final class JournalFacts {
         if (!movements.isOperation(index, entry.gatewayOperation())) {
             history.findings().broken(Promise.CLEARING, "the gateway has no such succeeded operation for " + entry);
         }
+    }
+
+    void markPartlyRead() {
+        isWhole = false;
+    }
+
+    /** If it isn't, an entry that seems to be missing may just not have been read. */
+    boolean isWhole() {
+        return isWhole;
     }
 
     int ofLeg(int leg, EntryKind kind) {

@@ -40,8 +40,7 @@ final class LedgerAudit {
                 .toList();
     }
 
-    /** Returns the number of entries. */
-    long run() throws IOException, InterruptedException {
+    void run() throws IOException, InterruptedException {
         catchUp();
         long giveUpNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_WAIT_FOR_REST_S);
         while (!compareTotalsAtRest()) {
@@ -56,10 +55,9 @@ final class LedgerAudit {
         if (repeats > 0) {
             findings.broken(Promise.ENTRIES, repeats + " entries have the id of another");
         }
-        return entries();
     }
 
-    private long entries() {
+    long entries() {
         return readers.stream().mapToLong(JournalReader::entries).sum();
     }
 

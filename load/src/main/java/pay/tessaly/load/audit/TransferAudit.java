@@ -53,8 +53,8 @@ final class TransferAudit {
                 + " times, and the journal has " + reserved + " reserved, " + paid + " paid and " + failed + " failed";
         require(moved <= 1, Promise.ONCE, number, facts);
         require(meant, Promise.MEANING, number, facts);
-        require(listed, Promise.ENTRIES, number, facts);
-        require(!status.isFinal() || paid == moved, Promise.CLEARING, number, facts);
+        require(listed || !journal.isWhole(), Promise.ENTRIES, number, facts);
+        require(!status.isFinal() || paid == moved || !journal.isWhole(), Promise.CLEARING, number, facts);
         if (history.transfer(number) instanceof Transfer.Refund refund) {
             checkReturned(number, refund);
         }

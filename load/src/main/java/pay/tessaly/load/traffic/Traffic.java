@@ -62,10 +62,7 @@ public final class Traffic {
     public Measured play() throws InterruptedException {
         watcher.start();
         Progress progress = stage.progress();
-        runOnAllLanes(
-                Lane::play,
-                () -> progress.takeInterval()
-                        + String.format(Locale.ROOT, "  unknown outcomes %,d", watcher.unknownNow()));
+        runOnAllLanes(Lane::play, this::describeTraffic);
         // The sweep would slow the last checkouts, which are still being timed, so it waits for every lane.
         long ids = stage.plan().checkouts() + (long) stage.history().transferCount();
         runOnAllLanes(
@@ -80,6 +77,17 @@ public final class Traffic {
             }
         }
         return new Measured(meters.subList(0, meters.size() - 1), meters.getLast(), lateness, watcher.unknownPeak());
+    }
+
+    private String describeTraffic() {
+        boolean arrivalsEnded = stage.nowUs() >= stage.workload().durationUs() + 1_000_000;
+        return String.format(
+                Locale.ROOT,
+                "%s  unknown outcomes %,d",
+                arrivalsEnded
+                        ? "waiting for the last answers and final states"
+                        : stage.progress().takeInterval(),
+                watcher.unknownNow());
     }
 
     private void runOnAllLanes(Function<Lane, CompletableFuture<Void>> phase, Supplier<String> status)

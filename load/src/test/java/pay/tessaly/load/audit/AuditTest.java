@@ -205,6 +205,12 @@ class AuditTest {
     }
 
     @Test
+    void unreadableJournalFailsWithoutBlamingEveryCheckout() throws Exception {
+        sale.isJournalDown = true;
+        assertBroken(Promise.TOTALS);
+    }
+
+    @Test
     void overdraft() throws Exception {
         sale.payOut(FIRST_LEG, sale.totals(sale.payable(FIRST_LEG)).balance() + 1);
         assertBroken(Promise.OVERDRAFT);

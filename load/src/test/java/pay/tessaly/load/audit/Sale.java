@@ -38,6 +38,8 @@ final class Sale implements Ledger {
     final List<JournalEntry> journal = new ArrayList<>();
     final Map<String, Totals> misreadAccounts = new HashMap<>();
 
+    boolean isJournalDown;
+
     Outcomes audit() throws IOException, InterruptedException {
         return Audit.run(history, List.of(operations::forEach), this, 1000);
     }
@@ -237,7 +239,10 @@ final class Sale implements Ledger {
     }
 
     @Override
-    public String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) {
+    public String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException {
+        if (isJournalDown) {
+            throw new IOException("no leader");
+        }
         if (after.isEmpty()) {
             journal.stream()
                     .filter(entry -> Math.floorMod(entry.seller().hashCode(), parts) == part)
