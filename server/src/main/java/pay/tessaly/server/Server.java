@@ -17,6 +17,7 @@ import pay.tessaly.server.api.JournalExport;
 import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.finance.StatementRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.gateway.References;
@@ -39,6 +40,7 @@ public final class Server {
         List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
         routes.add(new CallbackRoute(config.webhookSecret()).route());
         routes.addAll(BalanceRoutes.ALL);
+        routes.addAll(StatementRoutes.ALL);
         routes.add(JournalExport.ROUTE);
         routes.addAll(new NodeRoutes(
                         node,

@@ -1,12 +1,6 @@
 package pay.tessaly.money.ledger;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -15,71 +9,83 @@ import pay.tessaly.money.saga.Stored;
 
 /** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
 public final class Journal implements Encodable {
-    /** A seller's accounts in one currency. Few sellers have a second currency, so those form a chain. */
-    private record SellerAccounts(
-            String seller,
-            String currency,
-            Totals totals,
-            @Nullable SellerAccounts other) {}
-
     private final Archive archive;
-    private final Map<String, SellerAccounts> bySeller = new HashMap<>();
-    private final List<SellerAccounts> inOrderOpened = new ArrayList<>();
-    private final Map<String, Totals> byCurrency = new TreeMap<>();
+    private final Chain chain = new Chain();
+    private final Balances balances = new Balances();
+    private final Days days;
     private long lastPostedAtMs;
 
     Journal(Archive archive) {
         this.archive = archive;
+        days = new Days(archive);
     }
 
-    void post(Entry entry, long nowMs) {
+    /** Returns the entry's position. Times never go back, so that entries can be searched by them. */
+    public long post(Entry entry, long nowMs) {
+        if (Days.of(nowMs) > Days.of(lastPostedAtMs)) {
+            days.start(Days.of(nowMs), balances.byCurrency());
+        }
         lastPostedAtMs = Math.max(lastPostedAtMs, nowMs);
-        archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, new PostedEntry(lastPostedAtMs, entry));
-        SellerAccounts accounts = find(entry.seller(), entry.currency());
-        (accounts == null ? open(entry.seller(), entry.currency()) : accounts).totals.post(entry);
-        byCurrency
-                .computeIfAbsent(entry.currency(), _ -> Totals.ofAllAccounts())
-                .post(entry);
+        SellerAccounts accounts = balances.findOrOpen(entry.seller(), entry.currency());
+        long position = archive.end();
+        PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
+        archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
+        accounts.post(entry, position);
+        if (accounts.isAtMarker()) {
+            archive.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
+        }
+        if (chain.isFull()) {
+            archive.append(Stored.SEAL, Archive.NO_KEY, out -> out.bytes(chain.seal()));
+        }
+        if (entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty()) {
+            besideSales(entry.checkout()).add(out -> out.number(position));
+        }
+        return position;
+    }
+
+    /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. */
+    public Trail besideSales(String checkout) {
+        return Trail.named(archive, "c:" + checkout);
+    }
+
+    public SellerHistory history(String seller, String currency) {
+        SellerAccounts accounts = balances.find(seller, currency);
+        return new SellerHistory(
+                archive,
+                accounts == null ? new SellerAccounts(seller, currency, Totals.ofAllAccounts(), null) : accounts);
+    }
+
+    public Balances balances() {
+        return balances;
     }
 
     public Totals sellerTotals(String seller, String currency) {
-        SellerAccounts accounts = find(seller, currency);
-        return accounts == null ? Totals.ofSeller() : accounts.totals;
+        SellerAccounts accounts = balances.find(seller, currency);
+        return accounts == null ? Totals.ofSeller() : accounts.totals();
     }
 
     /** For each currency, this shard's slice of each class of account. */
     public Map<String, Totals> shardTotals() {
-        return Collections.unmodifiableMap(byCurrency);
+        return balances.byCurrency();
     }
 
-    private @Nullable SellerAccounts find(String seller, String currency) {
-        SellerAccounts accounts = bySeller.get(seller);
-        while (accounts != null && !accounts.currency.equals(currency)) {
-            accounts = accounts.other;
-        }
-        return accounts;
-    }
-
-    private SellerAccounts open(String seller, String currency) {
-        var accounts = new SellerAccounts(seller, currency.intern(), Totals.ofSeller(), bySeller.get(seller));
-        bySeller.put(seller, accounts);
-        inOrderOpened.add(accounts);
-        return accounts;
+    /** @param day in UTC, counted from 1970 */
+    public Map<String, Totals> shardTotalsAtEndOf(long day) {
+        return days.atEndOf(day, shardTotals());
     }
 
     @Override
     public void write(Encoder out) {
-        out.number(lastPostedAtMs);
-        out.list(
-                inOrderOpened,
-                (accounts, to) -> accounts.totals.write(to.text(accounts.seller).text(accounts.currency)));
-        writeTotals(byCurrency, out);
+        chain.write(out.number(lastPostedAtMs));
+        days.write(out);
+        balances.write(out);
     }
 
     void load(Decoder in) {
         lastPostedAtMs = in.number();
-        in.list(from -> open(from.text(), from.text()).totals.load(from));
-        addTotals(in, byCurrency);
+        chain.load(in);
+        days.load(in);
+        balances.load(in);
     }
 
     public static void writeTotals(Map<String, Totals> byCurrency, Encoder out) {

@@ -18,6 +18,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
 public final class Ledger implements Book {
+    private final Archive archive;
     private final Journal journal;
     private final Sagas<Payout> payouts;
 
@@ -25,6 +26,7 @@ public final class Ledger implements Book {
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
 
     public Ledger(Archive archive) {
+        this.archive = archive;
         journal = new Journal(archive);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
     }
@@ -64,6 +66,7 @@ public final class Ledger implements Book {
         Payout payout = new Payout(asked.seller(), asked.id(), asked.currency(), asked.amount(), nowMs);
         payout.start(journal, effects);
         payouts.add(payout, effects);
+        payoutsOf(asked.seller()).add(out -> out.text(asked.id()));
         return payout;
     }
 
@@ -75,6 +78,11 @@ public final class Ledger implements Book {
             payouts.changed(payout, effects);
         }
         return Verdict.OK;
+    }
+
+    /** The ids of a seller's payouts. */
+    public Trail payoutsOf(String seller) {
+        return Trail.named(archive, "p:" + seller);
     }
 
     public Journal journal() {

@@ -7,6 +7,10 @@ public final class Stored {
     public static final int REFUNDABLE = 3;
     public static final int PAYOUT = 4;
     public static final int JOURNAL_ENTRY = 5;
+    public static final int MARKER = 20;
+    public static final int SEAL = 21;
+    public static final int DAY_TOTALS = 22;
+    public static final int TRAIL_LINK = 23;
 
     private Stored() {}
 }

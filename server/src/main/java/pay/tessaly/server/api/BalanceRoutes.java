@@ -9,9 +9,12 @@ import java.util.function.Function;
 import pay.tessaly.money.ledger.Account;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Totals;
+import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.server.finance.Times;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
+import tools.jackson.core.JsonGenerator;
 
 /** Balances. A platform account is the sum of every ledger shard's slice, each read linearizably. */
 public final class BalanceRoutes {
@@ -33,41 +36,62 @@ public final class BalanceRoutes {
         String currency = Valid.currency("currency", exchange.target().parameter("currency"));
         Consumer<Totals> show = totals -> exchange.json(
                 200,
-                json -> json.writeStringProperty("account", name)
-                        .writeStringProperty("currency", currency)
-                        .writeNumberProperty("debits", totals.debits(account))
-                        .writeNumberProperty("credits", totals.credits(account))
-                        .writeNumberProperty("balance", totals.balance(account)));
+                json -> sides(
+                        totals,
+                        account,
+                        json.writeStringProperty("account", name).writeStringProperty("currency", currency)));
         if (account.isPerSeller()) {
             exchange.read(
                     exchange.placement().owner(Kinds.LEDGER, seller),
                     new Query.SellerTotals(seller, currency),
                     answer -> show.accept(Totals.ofSeller().load(answer)));
         } else {
-            sumShards(exchange, byCurrency -> show.accept(byCurrency.getOrDefault(currency, Totals.ofAllAccounts())));
+            sumShards(
+                    exchange,
+                    new Query.ShardTotals(),
+                    byCurrency -> show.accept(byCurrency.getOrDefault(currency, Totals.ofAllAccounts())));
         }
     }
 
     private static void trialBalance(Exchange exchange) {
+        String asOf = exchange.target().parameter("as_of");
         sumShards(
                 exchange,
+                asOf == null
+                        ? new Query.ShardTotals()
+                        : new Query.OfLedger(new LedgerQuery.TotalsAtEndOf(Times.pastDay(
+                                "as_of", asOf, exchange.lane().loop().wallMs()))),
                 byCurrency -> exchange.json(
                         200,
                         json -> Json.objects(
                                 json,
                                 "currencies",
                                 byCurrency.entrySet(),
-                                each -> json.writeStringProperty("currency", each.getKey())
-                                        .writeNumberProperty("debits", sum(each.getValue()::debits))
-                                        .writeNumberProperty("credits", sum(each.getValue()::credits)))));
+                                each -> byClass(
+                                        each.getValue(), json.writeStringProperty("currency", each.getKey())))));
+    }
+
+    private static void byClass(Totals totals, JsonGenerator json) {
+        json.writeNumberProperty("debits", sum(totals::debits)).writeNumberProperty("credits", sum(totals::credits));
+        Json.objects(
+                json,
+                "accounts",
+                Account.ALL,
+                account -> sides(totals, account, json.writeStringProperty("account", account.nameFor("*"))));
+    }
+
+    private static void sides(Totals totals, Account account, JsonGenerator json) {
+        json.writeNumberProperty("debits", totals.debits(account))
+                .writeNumberProperty("credits", totals.credits(account))
+                .writeNumberProperty("balance", totals.balance(account));
     }
 
     private static BigInteger sum(Function<Account, BigInteger> side) {
         return Account.ALL.stream().map(side).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
-    private static void sumShards(Exchange exchange, Consumer<Map<String, Totals>> then) {
-        exchange.readAll(Kinds.LEDGER, new Query.ShardTotals(), answers -> {
+    private static void sumShards(Exchange exchange, Query query, Consumer<Map<String, Totals>> then) {
+        exchange.readAll(Kinds.LEDGER, query, answers -> {
             Map<String, Totals> byCurrency = new TreeMap<>();
             answers.forEach(answer -> Journal.addTotals(answer, byCurrency));
             then.accept(byCurrency);

@@ -93,9 +93,13 @@ public final class Views {
                 .writeNumberProperty("tax", split.tax());
     }
 
+    public static String entryId(int ledgerShard, long position) {
+        return "e" + ledgerShard + '-' + position;
+    }
+
     public static void entry(int ledgerShard, long position, PostedEntry posted, JsonGenerator json) {
         Entry entry = posted.entry();
-        json.writeStringProperty("id", "e" + ledgerShard + '-' + position)
+        json.writeStringProperty("id", entryId(ledgerShard, position))
                 .writeStringProperty("kind", Json.name(entry.kind()));
         json.writeStringProperty("currency", entry.currency())
                 .writeStringProperty("posted_at", Json.time(posted.postedAtMs()));

@@ -32,6 +32,7 @@ final class LedgerTenure extends BookTenure {
         Journal journal = ledger.journal();
         return switch (query) {
             case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
+            case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(site.archive(), position, limit);
             case Query.Find _ -> Verdict.NOT_FOUND;

@@ -7,6 +7,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.statement.LedgerQuery;
 
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
 public sealed interface Query extends Encodable {
@@ -34,6 +35,8 @@ public sealed interface Query extends Encodable {
 
     record ShardTotals() implements Query {}
 
+    record OfLedger(LedgerQuery query) implements Query {}
+
     record JournalFrom(long position, int limit) implements Query {}
 
     @Override
@@ -43,6 +46,7 @@ public sealed interface Query extends Encodable {
                 out.number(0).text(key).choice(until).number(holdMs);
             case SellerTotals(String seller, String currency) ->
                 out.number(1).text(seller).text(currency);
+            case OfLedger(LedgerQuery query) -> query.write(out.number(20));
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -54,6 +58,7 @@ public sealed interface Query extends Encodable {
         return switch (tag) {
             case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
             case 1 -> new SellerTotals(in.text(), in.text());
+            case 20 -> new OfLedger(LedgerQuery.read(in));
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
             default -> throw MalformedException.unknown("query", tag);

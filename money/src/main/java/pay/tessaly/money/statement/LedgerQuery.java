@@ -1,0 +1,106 @@
+package pay.tessaly.money.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Function;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.ledger.Journal;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.PlacedEntry;
+import pay.tessaly.money.ledger.Trail;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** A question for one ledger shard. Each reads a bounded number of records. */
+public sealed interface LedgerQuery extends Encodable {
+    /** Gives each currency with its totals. */
+    record SellerBalances(String seller) implements LedgerQuery {}
+
+    /** Gives a {@link Statement}. */
+    record StatementPage(
+            String seller, String currency, Span timesMs, Span whole, Span left, int limit, boolean newestFirst)
+            implements LedgerQuery {}
+
+    /** Gives a {@link SaleSearch}. */
+    record Sale(String checkout, String seller, String currency, long nearMs, Span searched) implements LedgerQuery {}
+
+    /** Gives a page of a checkout's other entries. A page is a list and then the start of the next. */
+    record BesideSales(String checkout, long from, int limit) implements LedgerQuery {}
+
+    /** Gives a page of payouts, each behind its key. */
+    record Payouts(String seller, long from, int limit) implements LedgerQuery {}
+
+    record TotalsAtEndOf(long day) implements LedgerQuery {}
+
+    default Reply answer(Ledger ledger) {
+        Journal journal = ledger.journal();
+        return switch (this) {
+            case SellerBalances(String seller) ->
+                Reply.of(out -> out.list(
+                        journal.balances().of(seller),
+                        (each, to) -> each.totals().write(to.text(each.currency()))));
+            case StatementPage query -> {
+                Statement page = Statement.of(journal.history(query.seller, query.currency), query);
+                yield page == null ? Verdict.BAD_CURSOR : Reply.of(page);
+            }
+            case Sale query -> Reply.of(SaleSearch.step(journal.history(query.seller, query.currency), query));
+            case BesideSales(String checkout, long from, int limit) -> {
+                Trail trail = journal.besideSales(checkout);
+                yield page(trail, from, limit, link -> PlacedEntry.at(trail.archive(), link.number()));
+            }
+            case Payouts(String seller, long from, int limit) ->
+                page(ledger.payoutsOf(seller), from, limit, link -> {
+                    Saga payout = requireNonNull(ledger.find(Saga.key(seller, link.text())));
+                    return out -> payout.write(out.text(payout.key()));
+                });
+            case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
+        };
+    }
+
+    private static Reply page(Trail trail, long from, int limit, Function<Decoder, Encodable> reader) {
+        Trail.Page<Encodable> page = trail.page(from, limit, reader);
+        return page == null
+                ? Verdict.BAD_CURSOR
+                : Reply.of(out -> out.list(page.items(), Encodable::write).number(page.next()));
+    }
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case SellerBalances(String seller) -> out.number(0).text(seller);
+            case StatementPage query -> {
+                query.timesMs.write(out.number(1).text(query.seller).text(query.currency));
+                query.whole.write(out);
+                query.left.write(out);
+                out.number(query.limit).flag(query.newestFirst);
+            }
+            case Sale(String checkout, String seller, String currency, long nearMs, Span searched) ->
+                searched.write(
+                        out.number(2).text(checkout).text(seller).text(currency).number(nearMs));
+            case BesideSales(String checkout, long from, int limit) ->
+                out.number(3).text(checkout).number(from).number(limit);
+            case Payouts(String seller, long from, int limit) ->
+                out.number(4).text(seller).number(from).number(limit);
+            case TotalsAtEndOf(long day) -> out.number(5).number(day);
+        }
+    }
+
+    static LedgerQuery read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new SellerBalances(in.text());
+            case 1 ->
+                new StatementPage(
+                        in.text(), in.text(), Span.read(in), Span.read(in), Span.read(in), in.count(), in.flag());
+            case 2 -> new Sale(in.text(), in.text(), in.text(), in.number(), Span.read(in));
+            case 3 -> new BesideSales(in.text(), in.number(), in.count());
+            case 4 -> new Payouts(in.text(), in.number(), in.count());
+            case 5 -> new TotalsAtEndOf(in.number());
+            default -> throw MalformedException.unknown("ledger query", tag);
+        };
+    }
+}

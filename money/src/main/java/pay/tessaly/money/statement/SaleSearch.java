@@ -1,0 +1,48 @@
+package pay.tessaly.money.statement;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.PlacedEntry;
+import pay.tessaly.money.ledger.SellerHistory;
+
+/**
+ * One step of the search for a completed checkout's sale among a seller's entries. It widens both ways from the time of
+ * completion until it finds the sale, so clocks that differ between shards cost time, never the answer.
+ *
+ * @param found the sale, or nothing
+ */
+public record SaleSearch(List<PlacedEntry> found, Span searched, boolean isOver) implements Encodable {
+    private static final int FIRST_STEP_ENTRIES = 32;
+    private static final int MAX_STEP_ENTRIES = 512;
+
+    static SaleSearch step(SellerHistory history, LedgerQuery.Sale query) {
+        Span before = query.searched();
+        if (before.equals(Span.UNSET)) {
+            long start = history.countBefore(query.nearMs());
+            before = new Span(start, start);
+        }
+        long step = Math.clamp(before.size(), FIRST_STEP_ENTRIES, MAX_STEP_ENTRIES);
+        Span after = new Span(Math.max(0, before.from() - step), Math.min(history.size(), before.to() + step));
+        List<PlacedEntry> found = Stream.concat(
+                        history.slice(after.from(), before.from()).stream(),
+                        history.slice(before.to(), after.to()).stream())
+                .filter(each -> each.entry().kind() == EntryKind.SALE
+                        && each.entry().checkout().equals(query.checkout()))
+                .toList();
+        return new SaleSearch(found, after, !found.isEmpty() || after.size() == history.size());
+    }
+
+    @Override
+    public void write(Encoder out) {
+        searched.write(out.list(found, PlacedEntry::write));
+        out.flag(isOver);
+    }
+
+    public static SaleSearch read(Decoder in) {
+        return new SaleSearch(in.list(PlacedEntry::read), Span.read(in), in.flag());
+    }
+}

@@ -1,0 +1,60 @@
+package pay.tessaly.server.finance;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.money.ledger.Trail;
+import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.server.api.Cursor;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.shard.Kinds;
+import pay.tessaly.server.shard.Query;
+import tools.jackson.core.JsonGenerator;
+
+/** What the routes of this package share: finding a ledger shard, asking it, and paging. */
+final class Ledgers {
+    /** A page is read on the shard's lane, in one go. */
+    static final int MAX_LIMIT = 1000;
+
+    private static final int DEFAULT_LIMIT = 100;
+
+    private Ledgers() {}
+
+    static Shard of(Exchange exchange, String seller) {
+        return exchange.placement().owner(Kinds.LEDGER, seller);
+    }
+
+    static void ask(Exchange exchange, Shard shard, LedgerQuery query, Consumer<Decoder> then) {
+        exchange.read(shard, new Query.OfLedger(query), then);
+    }
+
+    static int limit(Exchange exchange) {
+        return exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    }
+
+    /** Where in a {@link Trail} the request wants to start. */
+    static long after(Exchange exchange) {
+        return Cursor.parse(exchange.target().parameter("after"), 1).positions()[0];
+    }
+
+    /** Answers with a page of a {@link Trail}. */
+    static <T> void showPage(
+            Exchange exchange,
+            String name,
+            Decoder page,
+            Function<Decoder, T> reader,
+            BiConsumer<T, JsonGenerator> view) {
+        exchange.json(200, json -> {
+            Json.objects(json, name, page.list(reader), item -> view.accept(item, json));
+            long next = page.number();
+            next(next == Trail.NONE ? "" : new Cursor(0, new long[] {next}).text(), json);
+        });
+    }
+
+    static void next(String cursor, JsonGenerator json) {
+        Json.optional(json.writeBooleanProperty("more", !cursor.isEmpty()), "next", cursor);
+    }
+}
