@@ -27,7 +27,11 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             LoadCommand.class,
             BenchCommand.class,
-            GatewayCommand.class
+            GatewayCommand.class,
+            KeysCommand.class,
+            RotateWebhookSecretCommand.class,
+            IntakeCommand.Pause.class,
+            IntakeCommand.Resume.class
         })
 public final class Main {
     private Main() {}

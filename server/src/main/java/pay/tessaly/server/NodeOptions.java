@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.WebhookSecret;
@@ -91,6 +92,9 @@ final class NodeOptions {
             description = "Let a shard that has halted, after two replicas lost their data, go on from what is left.")
     boolean acceptDataLoss;
 
+    @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
+    boolean accessLog;
+
     final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
 
     ServerConfig config() {
@@ -110,7 +114,9 @@ final class NodeOptions {
                 secret("TPAY_ADMIN_KEY"),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
-                keyTtlMs());
+                keyTtlMs(),
+                new Seal(secret("TPAY_CLUSTER_SECRET")),
+                accessLog);
     }
 
     /** An address to listen on. */

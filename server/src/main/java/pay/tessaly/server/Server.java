@@ -9,10 +9,13 @@ import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
+import pay.tessaly.server.access.CallbackSecrets;
+import pay.tessaly.server.access.KeyRoutes;
 import pay.tessaly.server.api.Api;
 import pay.tessaly.server.api.BalanceRoutes;
 import pay.tessaly.server.api.CallbackRoute;
 import pay.tessaly.server.api.ClusterRoutes;
+import pay.tessaly.server.api.IntakeRoutes;
 import pay.tessaly.server.api.JournalExport;
 import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
@@ -38,7 +41,11 @@ public final class Server {
         node = new Node(
                 config.node(), host, (lane, shard, archive) -> Kinds.create(lane, shard, archive, deskOf(lane)));
         List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
-        routes.add(new CallbackRoute(config.webhookSecret()).route());
+        CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
+        routes.add(new CallbackRoute(callbackSecrets).route());
+        routes.add(callbackSecrets.route());
+        routes.addAll(KeyRoutes.ALL);
+        routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.add(JournalExport.ROUTE);

@@ -1,11 +1,24 @@
 package pay.tessaly.server;
 
 import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.gateway.WebhookSecret;
 
 /** How the payment service on one node is set up. */
 public record ServerConfig(
-        NodeConfig node, String adminKey, String gatewayKey, WebhookSecret webhookSecret, long gatewayKeyTtlMs) {
+        NodeConfig node,
+        String adminKey,
+        String gatewayKey,
+        WebhookSecret webhookSecret,
+        long gatewayKeyTtlMs,
+        Seal seal,
+        boolean accessLog) {
+    /** For nodes in one process, which have no cluster secret. */
+    public ServerConfig(
+            NodeConfig node, String adminKey, String gatewayKey, WebhookSecret webhookSecret, long gatewayKeyTtlMs) {
+        this(node, adminKey, gatewayKey, webhookSecret, gatewayKeyTtlMs, new Seal(adminKey), false);
+    }
+
     @Override
     public String toString() {
         return "ServerConfig[" + node + ", and secrets]";

@@ -55,6 +55,15 @@ public final class AdminClient {
         this.key = key;
     }
 
+    /** The body of a 200. Any other answer fails the command, with its cause. */
+    public JsonNode require(String method, String path, String json) throws InterruptedException {
+        Answer answer = send(method, path, json);
+        if (!answer.isOk()) {
+            throw new CommandFailure(answer.detail());
+        }
+        return answer.json();
+    }
+
     public Answer get(String path) throws InterruptedException {
         return send("GET", path, "");
     }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -14,6 +15,10 @@ import pay.tessaly.cluster.service.Tenure;
 
 /** The directory's state machine. Its state is the placement. */
 public final class Directory implements Service {
+    /** Far more than are made in the time for which a copy can be held up. */
+    private static final int REMEMBERED_CHANGES = 4096;
+
+    private final LinkedHashSet<Long> recentChanges = new LinkedHashSet<>();
     private final Lane lane;
     private final Consumer<Placement> onChange;
     private @Nullable Placement committed;
@@ -31,8 +36,17 @@ public final class Directory implements Service {
                     adopt(next);
                 }
             }
-            case DirectoryCommand.Configure(String name, String value) ->
-                adopt(requireNonNull(committed).configured(name, value));
+            case DirectoryCommand.Configure(long id, String name, String value) -> {
+                if (recentChanges.add(id)) {
+                    adopt(requireNonNull(committed).configured(name, value));
+                }
+                if (recentChanges.size() > REMEMBERED_CHANGES) {
+                    recentChanges.removeFirst();
+                }
+                if (result != null) {
+                    result.number(placement().version());
+                }
+            }
         }
     }
 
@@ -50,12 +64,14 @@ public final class Directory implements Service {
     public void write(Encoder out) {
         if (committed != null) {
             committed.write(out);
+            out.list(recentChanges, (id, to) -> to.number(id));
         }
     }
 
     @Override
     public void load(Decoder image) {
         adopt(Placement.read(image));
+        recentChanges.addAll(image.list(Decoder::number));
     }
 
     @Override

@@ -11,15 +11,19 @@ public sealed interface DirectoryCommand extends Encodable {
     /** From the directory's own leader. It is ignored unless it is the very next version. */
     record Replace(Placement next) implements DirectoryCommand {}
 
-    /** Sets one of the cluster's settings, or with an empty value removes it. The answer is empty. */
-    record Configure(String name, String value) implements DirectoryCommand {}
+    /**
+     * Sets one of the cluster's settings, or with an empty value removes it. The answer is a version that has it.
+     *
+     * @param id random, so that a copy that arrives late can't undo a later change
+     */
+    record Configure(long id, String name, String value) implements DirectoryCommand {}
 
     @Override
     default void write(Encoder out) {
         switch (this) {
             case Replace(Placement next) -> next.write(out.number(0));
-            case Configure(String name, String value) ->
-                out.number(1).text(name).text(value);
+            case Configure(long id, String name, String value) ->
+                out.number(1).number(id).text(name).text(value);
         }
     }
 
@@ -27,7 +31,7 @@ public sealed interface DirectoryCommand extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Replace(Placement.read(in));
-            case 1 -> new Configure(in.text(), in.text());
+            case 1 -> new Configure(in.number(), in.text(), in.text());
             default -> throw MalformedException.unknown("directory command", tag);
         };
     }

@@ -1,42 +1,45 @@
 package pay.tessaly.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
 import java.util.List;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
-import pay.tessaly.http.Request;
+import pay.tessaly.server.access.ApiKey;
+import pay.tessaly.server.access.Keyring;
+import pay.tessaly.server.access.Scope;
 
 /** Finds a request's route, checks its key, and runs it. */
 public final class Api {
     private record Template(String[] segments, Route route) {}
 
     private final Node node;
-    private final byte[] adminKeyBytes;
+    private final String adminKey;
     private final List<Template> templates;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
-        adminKeyBytes = adminKey.getBytes(UTF_8);
+        this.adminKey = adminKey;
         templates = routes.stream()
                 .map(route -> new Template(route.path().split("/", -1), route))
                 .toList();
     }
 
     public Handler on(Lane lane) {
+        Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
             Exchange exchange = new Exchange(lane, request, respond);
-            exchange.run(() -> handle(exchange));
+            exchange.run(() -> handle(exchange, keys));
         };
     }
 
-    private void handle(Exchange exchange) {
-        Route route = find(exchange);
+    private void handle(Exchange exchange, Keyring keys) {
+        Route route = find(exchange, keys);
         Route.Access access = route.access();
         if (access != Route.Access.OPEN && access != Route.Access.GATEWAY) {
-            authenticate(exchange.request());
+            Scope scope = authenticate(exchange, keys).scope();
+            if (!scope.allows(route)) {
+                throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
+            }
         }
         if (access != Route.Access.OPEN && access != Route.Access.SETUP && !node.isFounded()) {
             throw Problem.unavailable(node.whyNotReady());
@@ -44,7 +47,7 @@ public final class Api {
         route.handler().accept(exchange);
     }
 
-    private Route find(Exchange exchange) {
+    private Route find(Exchange exchange, Keyring keys) {
         boolean pathExists = false;
         for (Template template : templates) {
             if (exchange.target().matches(template.segments)) {
@@ -55,21 +58,19 @@ public final class Api {
             }
         }
         if (exchange.request().target().startsWith("/v1/")) {
-            authenticate(exchange.request());
+            authenticate(exchange, keys);
         }
         throw pathExists
                 ? new Problem(405, "method_not_allowed", "this path doesn't take that method")
                 : Problem.notFound("there is no such call");
     }
 
-    private void authenticate(Request request) {
-        String header = request.headers().get("authorization");
-        String scheme = "Bearer ";
-        if (header == null
-                || !header.regionMatches(true, 0, scheme, 0, scheme.length())
-                || !MessageDigest.isEqual(
-                        adminKeyBytes, header.substring(scheme.length()).getBytes(UTF_8))) {
+    private static ApiKey authenticate(Exchange exchange, Keyring keys) {
+        ApiKey key = keys.find(exchange.request().headers().get("authorization"));
+        if (key == null) {
             throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
         }
+        exchange.signIn(key);
+        return key;
     }
 }

@@ -5,15 +5,15 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.gateway.GatewayOperation;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Sighting;
-import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.shard.Kinds;
 import tools.jackson.core.JacksonException;
 
 /** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
-public record CallbackRoute(WebhookSecret secret) {
+public record CallbackRoute(CallbackSecrets secrets) {
     private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
 
     public Route route() {
@@ -21,7 +21,7 @@ public record CallbackRoute(WebhookSecret secret) {
     }
 
     private void handle(Exchange exchange) {
-        if (!secret.hasSigned(exchange.request(), exchange.lane().loop().wallMs())) {
+        if (!secrets.haveSigned(exchange)) {
             throw new Problem(
                     401,
                     "bad_signature",

@@ -1,10 +1,13 @@
 package pay.tessaly.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
@@ -18,6 +21,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.access.ApiKey;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
@@ -25,10 +29,14 @@ import tools.jackson.core.JsonGenerator;
 public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+    private static final long SETTING_POLL_MS = 5;
+    private static final int MAX_SETTING_POLLS = 200;
+
     private final Lane lane;
     private final Request request;
     private final Consumer<Response> respond;
     private final Target target;
+    private @Nullable ApiKey key;
     private boolean answered;
 
     Exchange(Lane lane, Request request, Consumer<Response> respond) {
@@ -54,6 +62,20 @@ public final class Exchange {
         return lane.view().placement();
     }
 
+    void signIn(ApiKey presented) {
+        key = presented;
+    }
+
+    /** The caller's key, on a route that needs one. */
+    public ApiKey key() {
+        return requireNonNull(key);
+    }
+
+    /** Never reused. It is {@code admin} for {@code TPAY_ADMIN_KEY}, and empty if no key was checked. */
+    public String keyName() {
+        return key == null ? "" : key.name();
+    }
+
     public boolean isRead() {
         return request.method().equals("GET");
     }
@@ -76,16 +98,23 @@ public final class Exchange {
         lane.router().write(shard.id(), command, answer -> run(() -> then.accept(open(answer))));
     }
 
-    /** Changes one of {@link Placement#settings}. An empty value removes it. */
+    /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */
     public void configure(String name, String value, Runnable then) {
         lane.router()
                 .write(
                         Shard.DIRECTORY_ID,
-                        new DirectoryCommand.Configure(name, value),
-                        answer -> run(() -> {
-                            body(answer);
-                            then.run();
-                        }));
+                        new DirectoryCommand.Configure(lane.loop().random().nextLong(), name, value),
+                        answer -> run(() -> awaitPlacement(body(answer).number(), MAX_SETTING_POLLS, then)));
+    }
+
+    private void awaitPlacement(long version, int pollsLeft, Runnable then) {
+        if (placement().version() >= version) {
+            then.run();
+        } else if (pollsLeft == 0) {
+            throw Problem.of(new Answer.Unknown());
+        } else {
+            lane.loop().schedule(SETTING_POLL_MS, () -> run(() -> awaitPlacement(version, pollsLeft - 1, then)));
+        }
     }
 
     /** Like {@link #write}, for a query. */

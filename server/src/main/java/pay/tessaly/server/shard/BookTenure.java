@@ -3,6 +3,7 @@ package pay.tessaly.server.shard;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
@@ -15,6 +16,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.server.gateway.Driver;
+import pay.tessaly.server.json.Json;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 abstract class BookTenure implements Tenure, Effects {
@@ -63,8 +65,16 @@ abstract class BookTenure implements Tenure, Effects {
     @Override
     public @Nullable Answer refusal(Decoder command) {
         String why = whyFull();
-        String key = why == null ? null : sagaStartedBy(command);
-        return why == null || key == null || book.find(key) != null ? null : Answer.overloaded(why);
+        Placement placement = site.lane().view().placement();
+        String key = why == null && !Intake.anyPaused(placement) ? null : sagaStartedBy(command);
+        if (key == null || book.find(key) != null) {
+            return null;
+        }
+        Intake kind = Intake.of(site.shard(), key);
+        if (kind.isPaused(placement)) {
+            return Answer.unavailable("new " + Json.name(kind) + " are paused");
+        }
+        return why == null ? null : Answer.overloaded(why);
     }
 
     @Override

@@ -1,0 +1,37 @@
+package pay.tessaly.cli;
+
+import java.util.Map;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.CommandFailure;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+        name = "rotate-webhook-secret",
+        description = "Accept the gateway's callbacks under the secret in TPAY_NEW_WEBHOOK_SECRET, without a restart.")
+final class RotateWebhookSecretCommand implements Callable<Integer> {
+    @Mixin
+    private NodeAccess access;
+
+    @Option(
+            names = "--overlap",
+            paramLabel = "SECONDS",
+            description = "How long the old secret still works. Default: ${DEFAULT-VALUE}.")
+    private long overlapS = 86_400;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        String secret = System.getenv("TPAY_NEW_WEBHOOK_SECRET");
+        if (secret == null) {
+            throw new CommandFailure("set TPAY_NEW_WEBHOOK_SECRET to the gateway's new secret");
+        }
+        String body = JsonMapper.shared().writeValueAsString(Map.of("secret", secret, "overlap_s", overlapS));
+        JsonNode answer = access.client().require("PUT", "/v1/gateway/webhook-secret", body);
+        System.out.println("Rotated. The old secret works until "
+                + answer.path("previous_valid_until").asString() + ".");
+        return 0;
+    }
+}

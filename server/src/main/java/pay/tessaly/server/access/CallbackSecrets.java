@@ -1,0 +1,88 @@
+package pay.tessaly.server.access;
+
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Fields;
+import pay.tessaly.server.api.Route;
+import pay.tessaly.server.gateway.WebhookSecret;
+import pay.tessaly.server.json.Json;
+
+/** The secrets that the gateway's callbacks may be signed with: the current one and, for a while, the one before. */
+public final class CallbackSecrets {
+    private static final Logger LOG = LoggerFactory.getLogger(CallbackSecrets.class);
+    private static final String SETTING = "webhook-secret";
+    private static final long USUAL_OVERLAP_S = 24 * 3600;
+    private static final long MAX_OVERLAP_S = 30 * USUAL_OVERLAP_S;
+
+    /** In place of a sealed secret: {@code TPAY_WEBHOOK_SECRET}. */
+    private static final String CONFIGURED = "-";
+
+    private static final String NEVER_ROTATED = CONFIGURED + ' ' + CONFIGURED + " 0";
+
+    private record Opened(String setting, WebhookSecret current, WebhookSecret previous, long previousUntilMs) {}
+
+    private final WebhookSecret configured;
+    private final Seal seal;
+    private volatile Opened opened;
+
+    public CallbackSecrets(WebhookSecret configured, Seal seal) {
+        this.configured = configured;
+        this.seal = seal;
+        opened = new Opened(NEVER_ROTATED, configured, configured, 0);
+    }
+
+    public boolean haveSigned(Exchange exchange) {
+        String setting = setting(exchange);
+        Opened now = opened;
+        if (!now.setting.equals(setting)) {
+            String[] fields = setting.split(" ");
+            now = new Opened(setting, open(fields[0]), open(fields[1]), Long.parseLong(fields[2]));
+            opened = now;
+        }
+        long wallMs = exchange.lane().loop().wallMs();
+        return now.current.hasSigned(exchange.request(), wallMs)
+                || (wallMs < now.previousUntilMs && now.previous.hasSigned(exchange.request(), wallMs));
+    }
+
+    private WebhookSecret open(String sealed) {
+        if (sealed.equals(CONFIGURED)) {
+            return configured;
+        }
+        String written = seal.open(sealed);
+        if (written == null) {
+            LOG.warn(
+                    "TPAY_CLUSTER_SECRET has changed since the webhook secret was rotated, so TPAY_WEBHOOK_SECRET is used");
+            return configured;
+        }
+        return new WebhookSecret(written);
+    }
+
+    public Route route() {
+        return new Route("PUT", "/v1/gateway/webhook-secret", Route.Access.ADMIN, this::rotate);
+    }
+
+    /** Giving the current secret again only changes the overlap, so a retry can't push the previous one out. */
+    private void rotate(Exchange exchange) {
+        Fields body = exchange.body(Set.of("secret", "overlap_s"));
+        String secret = body.text("secret");
+        try {
+            var _ = new WebhookSecret(secret);
+        } catch (IllegalArgumentException _) {
+            throw body.invalid("secret", "must be whsec_ and then its bytes in base64");
+        }
+        long untilMs =
+                exchange.lane().loop().wallMs() + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
+        String[] before = setting(exchange).split(" ");
+        boolean repeated = !before[0].equals(CONFIGURED) && secret.equals(seal.open(before[0]));
+        exchange.configure(SETTING, seal.close(secret) + ' ' + before[repeated ? 1 : 0] + ' ' + untilMs, () -> {
+            LOG.info("the key {} rotated the webhook secret", exchange.keyName());
+            exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
+        });
+    }
+
+    private static String setting(Exchange exchange) {
+        return exchange.placement().settings().getOrDefault(SETTING, NEVER_ROTATED);
+    }
+}

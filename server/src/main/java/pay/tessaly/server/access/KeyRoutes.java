@@ -1,0 +1,90 @@
+package pay.tessaly.server.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Fields;
+import pay.tessaly.server.api.Problem;
+import pay.tessaly.server.api.Route;
+import pay.tessaly.server.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** Making, listing and revoking keys. */
+public final class KeyRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyRoutes.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int KEY_BYTES = 32;
+
+    /** Revoked ones count, since every node holds them all. */
+    private static final int MAX_KEYS = 2000;
+
+    public static final List<Route> ALL = List.of(
+            new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
+            new Route("GET", "/v1/keys", Route.Access.ADMIN, KeyRoutes::list),
+            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke));
+
+    private KeyRoutes() {}
+
+    private static void create(Exchange exchange) {
+        Fields body = exchange.body(Set.of("name", "scope"));
+        String name = body.id("name");
+        Scope scope = Scope.of(body.text("scope"));
+        if (scope == null) {
+            throw body.invalid("scope", "must be checkout, finance, read-only or admin");
+        }
+        if (name.equals(ApiKey.ROOT.name()) || exists(exchange, name)) {
+            throw new Problem(409, "name_taken", "a key has or had this name; choose another");
+        }
+        if (keys(exchange).size() >= MAX_KEYS) {
+            throw new Problem(409, "too_many_keys", "a cluster holds at most " + MAX_KEYS + " keys");
+        }
+        byte[] random = new byte[KEY_BYTES];
+        RANDOM.nextBytes(random);
+        String secret = "tpk_" + HexFormat.of().formatHex(random);
+        String hash = HexFormat.of().formatHex(ApiKey.newDigest().digest(secret.getBytes(UTF_8)));
+        ApiKey key = new ApiKey(name, scope, hash, exchange.lane().loop().wallMs(), false);
+        exchange.configure(key.setting(), key.value(), () -> {
+            LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
+            exchange.json(200, json -> show(key, json.writeStringProperty("key", secret)));
+        });
+    }
+
+    private static void list(Exchange exchange) {
+        exchange.json(200, json -> Json.objects(json, "keys", keys(exchange), key -> show(key, json)));
+    }
+
+    private static void revoke(Exchange exchange) {
+        String name = exchange.id(3, "name");
+        if (name.equals(ApiKey.ROOT.name())) {
+            throw Problem.invalid("name", "is TPAY_ADMIN_KEY; restart the nodes with another to replace it");
+        }
+        if (!exists(exchange, name)) {
+            throw Problem.notFound("no key has this name");
+        }
+        exchange.configure(ApiKey.revocation(name), "yes", () -> {
+            LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
+            exchange.json(200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true));
+        });
+    }
+
+    private static boolean exists(Exchange exchange, String name) {
+        return keys(exchange).stream().anyMatch(key -> key.name().equals(name));
+    }
+
+    private static List<ApiKey> keys(Exchange exchange) {
+        return ApiKey.all(exchange.placement().settings());
+    }
+
+    private static void show(ApiKey key, JsonGenerator json) {
+        json.writeStringProperty("name", key.name())
+                .writeStringProperty("scope", key.scope().label())
+                .writeStringProperty("created_at", Json.time(key.createdAtMs()))
+                .writeBooleanProperty("revoked", key.revoked());
+    }
+}

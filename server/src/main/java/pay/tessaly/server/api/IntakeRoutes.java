@@ -1,0 +1,39 @@
+package pay.tessaly.server.api;
+
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.shard.Intake;
+
+/** Pausing and resuming new work. */
+public final class IntakeRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(IntakeRoutes.class);
+
+    public static final List<Route> ALL = List.of(
+            new Route("GET", "/v1/intake", Route.Access.READ, IntakeRoutes::show),
+            new Route("POST", "/v1/intake/{kind}/pause", Route.Access.ADMIN, exchange -> set(exchange, true)),
+            new Route("POST", "/v1/intake/{kind}/resume", Route.Access.ADMIN, exchange -> set(exchange, false)));
+
+    private IntakeRoutes() {}
+
+    private static void set(Exchange exchange, boolean paused) {
+        Intake kind = Arrays.stream(Intake.values())
+                .filter(each -> Json.name(each).equals(exchange.target().segment(3)))
+                .findFirst()
+                .orElseThrow(() -> Problem.invalid("kind", "must be checkouts, refunds or payouts"));
+        exchange.configure(kind.setting(), paused ? "yes" : "", () -> {
+            LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
+            show(exchange);
+        });
+    }
+
+    private static void show(Exchange exchange) {
+        exchange.json(200, json -> {
+            for (Intake kind : Intake.values()) {
+                json.writeStringProperty(Json.name(kind), kind.isPaused(exchange.placement()) ? "paused" : "open");
+            }
+        });
+    }
+}
