@@ -113,7 +113,7 @@
       </dependency>
       <dependency>
         <groupId>io.prometheus</groupId>
-        <artifactId>prometheus-metrics-core</artifactId>
+        <artifactId>prometheus-metrics-model</artifactId>
         <version>1.10.0</version>
       </dependency>
       <dependency>
@@ -125,6 +125,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>net.logstash.logback</groupId>
+        <artifactId>logstash-logback-encoder</artifactId>
+        <version>9.0</version>
       </dependency>
       <dependency>
         <groupId>ch.qos.logback</groupId>

@@ -24,6 +24,7 @@ import pay.tessaly.server.finance.StatementRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.metrics.NodeMeters;
 import pay.tessaly.server.shard.Kinds;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
@@ -31,6 +32,7 @@ public final class Server {
     private final ServerConfig config;
     private final IntFunction<List<HttpGateway.Endpoint>> endpoints;
     private final Map<Integer, GatewayDesk> desks = new ConcurrentHashMap<>();
+    private final NodeMeters meters;
     private final Node node;
     private final Api api;
 
@@ -38,6 +40,7 @@ public final class Server {
     public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints) {
         this.config = config;
         this.endpoints = endpoints;
+        meters = new NodeMeters(host);
         node = new Node(
                 config.node(), host, (lane, shard, archive) -> Kinds.create(lane, shard, archive, deskOf(lane)));
         List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
@@ -49,10 +52,7 @@ public final class Server {
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.add(JournalExport.ROUTE);
-        routes.addAll(new NodeRoutes(
-                        node,
-                        () -> desks.values().stream().map(GatewayDesk::load).toList())
-                .routes());
+        routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());
         api = new Api(node, config.adminKey(), routes);
     }
@@ -64,8 +64,13 @@ public final class Server {
             return new GatewayDesk(
                     lane.loop(),
                     new HttpGateway(endpoints.apply(index), config.gatewayKey(), references),
-                    config.gatewayKeyTtlMs());
+                    config.gatewayKeyTtlMs(),
+                    meters.of(lane));
         });
+    }
+
+    public NodeMeters meters() {
+        return meters;
     }
 
     public Node node() {
@@ -74,6 +79,6 @@ public final class Server {
 
     /** The API, for requests that arrive on this lane. */
     public Handler handler(int lane) {
-        return api.on(node.lanes().get(lane));
+        return api.on(node.lanes().get(lane), meters.lanes().get(lane), config.accessLog());
     }
 }

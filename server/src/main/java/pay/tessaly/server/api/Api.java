@@ -7,33 +7,32 @@ import pay.tessaly.http.Handler;
 import pay.tessaly.server.access.ApiKey;
 import pay.tessaly.server.access.Keyring;
 import pay.tessaly.server.access.Scope;
+import pay.tessaly.server.metrics.Meters;
 
 /** Finds a request's route, checks its key, and runs it. */
 public final class Api {
-    private record Template(String[] segments, Route route) {}
 
     private final Node node;
     private final String adminKey;
-    private final List<Template> templates;
+    private final List<Route> routes;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
-        templates = routes.stream()
-                .map(route -> new Template(route.path().split("/", -1), route))
-                .toList();
+        this.routes = List.copyOf(routes);
     }
 
-    public Handler on(Lane lane) {
+    public Handler on(Lane lane, Meters meters, boolean accessLog) {
+        RequestLog log = new RequestLog(meters, accessLog);
+        List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(lane, request, respond);
-            exchange.run(() -> handle(exchange, keys));
+            Exchange exchange = new Exchange(lane, request, respond, log);
+            exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
     }
 
-    private void handle(Exchange exchange, Keyring keys) {
-        Route route = find(exchange, keys);
+    private void handle(Exchange exchange, Route route, Keyring keys) {
         Route.Access access = route.access();
         if (access != Route.Access.OPEN && access != Route.Access.GATEWAY) {
             Scope scope = authenticate(exchange, keys).scope();
@@ -47,12 +46,13 @@ public final class Api {
         route.handler().accept(exchange);
     }
 
-    private Route find(Exchange exchange, Keyring keys) {
+    private static Route find(Exchange exchange, List<RequestLog.Counted> templates, Keyring keys) {
         boolean pathExists = false;
-        for (Template template : templates) {
-            if (exchange.target().matches(template.segments)) {
-                if (template.route.method().equals(exchange.request().method())) {
-                    return template.route;
+        for (RequestLog.Counted template : templates) {
+            if (exchange.target().matches(template.segments())) {
+                if (template.route().method().equals(exchange.request().method())) {
+                    exchange.routed(template);
+                    return template.route();
                 }
                 pathExists = true;
             }

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.directory.DirectoryCommand;
@@ -27,7 +27,8 @@ import tools.jackson.core.JsonGenerator;
 
 /** One request on its way to an answer. It stays on the lane that it came in on. */
 public final class Exchange {
-    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+    private static final Pattern TRACE_PARENT =
+            Pattern.compile("(?!ff)[0-9a-f]{2}-((?!0{32})[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(-.*)?");
 
     private static final long SETTING_POLL_MS = 5;
     private static final int MAX_SETTING_POLLS = 200;
@@ -36,10 +37,15 @@ public final class Exchange {
     private final Request request;
     private final Consumer<Response> respond;
     private final Target target;
+    private final RequestLog log;
+    private final long startedMs;
+    private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
     private boolean answered;
 
-    Exchange(Lane lane, Request request, Consumer<Response> respond) {
+    Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log) {
+        this.log = log;
+        startedMs = lane.loop().nowMs();
         this.lane = lane;
         this.request = request;
         this.respond = respond;
@@ -60,6 +66,18 @@ public final class Exchange {
 
     public Placement placement() {
         return lane.view().placement();
+    }
+
+    void routed(RequestLog.Counted found) {
+        route = found;
+    }
+
+    /** The trace id in the caller's W3C traceparent header, if that is there and valid. */
+    @Nullable
+    String traceId() {
+        String header = request.headers().get("traceparent");
+        Matcher parts = header == null ? null : TRACE_PARENT.matcher(header);
+        return parts != null && parts.matches() ? parts.group(1) : null;
     }
 
     void signIn(ApiKey presented) {
@@ -161,6 +179,7 @@ public final class Exchange {
     public void respond(Response response) {
         if (!answered) {
             answered = true;
+            log.answered(this, route, response.status(), lane.loop().nowMs() - startedMs);
             respond.accept(response);
         }
     }
@@ -170,9 +189,12 @@ public final class Exchange {
         try {
             step.run();
         } catch (Problem problem) {
+            if (!answered) {
+                log.refused(this, route, problem);
+            }
             respond(problem.toResponse());
         } catch (RuntimeException bug) {
-            LOG.error("a request failed", bug);
+            log.failed(this, route, bug);
             respond(new Problem(500, "internal_error", "the node's log has the cause").toResponse());
         }
     }

@@ -1,13 +1,16 @@
 package pay.tessaly.server.api;
 
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import pay.tessaly.cluster.Node;
-import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.json.Json;
+import pay.tessaly.server.metrics.Exposition;
+import pay.tessaly.server.metrics.Metric;
+import pay.tessaly.server.metrics.NodeMeters;
+import pay.tessaly.server.metrics.Readings;
 
 /** What one node says of itself. */
-public record NodeRoutes(Node node, Supplier<List<GatewayDesk.Load>> loads) {
+public record NodeRoutes(Node node, NodeMeters meters) {
     public List<Route> routes() {
         return List.of(
                 new Route(
@@ -16,7 +19,16 @@ public record NodeRoutes(Node node, Supplier<List<GatewayDesk.Load>> loads) {
                         Route.Access.OPEN,
                         exchange -> exchange.json(200, json -> json.writeStringProperty("status", "running"))),
                 new Route("GET", "/readyz", Route.Access.OPEN, this::ready),
-                new Route("GET", "/v1/node", Route.Access.READ, this::describe));
+                new Route(
+                        "GET",
+                        "/v1/node",
+                        Route.Access.READ,
+                        exchange -> measure(exchange, readings -> describe(exchange, readings))),
+                new Route(
+                        "GET",
+                        "/metrics",
+                        Route.Access.READ,
+                        exchange -> measure(exchange, readings -> exchange.respond(Exposition.of(readings)))));
     }
 
     private void ready(Exchange exchange) {
@@ -27,16 +39,15 @@ public record NodeRoutes(Node node, Supplier<List<GatewayDesk.Load>> loads) {
         exchange.json(200, json -> json.writeStringProperty("status", "ready"));
     }
 
-    private void describe(Exchange exchange) {
-        List<GatewayDesk.Load> lanes = loads.get();
+    private void measure(Exchange exchange, Consumer<Readings> then) {
+        meters.read(exchange.lane(), readings -> exchange.run(() -> then.accept(readings)));
+    }
+
+    private void describe(Exchange exchange, Readings readings) {
         exchange.json(200, json -> {
             json.writeStringProperty("name", node.self().name());
-            json.writeNumberProperty(
-                    "open_gateway_calls",
-                    lanes.stream().mapToInt(GatewayDesk.Load::openCalls).sum());
-            json.writeNumberProperty(
-                    "unknown_outcomes",
-                    lanes.stream().mapToInt(GatewayDesk.Load::unknownOutcomes).sum());
+            json.writeNumberProperty("open_gateway_calls", readings.total(Metric.OPEN_GATEWAY_CALLS));
+            json.writeNumberProperty("unknown_outcomes", readings.total(Metric.UNKNOWN_OUTCOMES));
             Json.objects(
                     json,
                     "replicas",

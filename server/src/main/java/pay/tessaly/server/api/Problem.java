@@ -56,8 +56,16 @@ public final class Problem extends RuntimeException {
         };
     }
 
+    int status() {
+        return status;
+    }
+
+    boolean isRetriable() {
+        return status == 429 || status == 503 || status == 504;
+    }
+
     Response toResponse() {
-        boolean retriable = status == 429 || status == 503 || status == 504;
+        boolean retriable = isRetriable();
         Headers headers = status == 401 ? CHALLENGE : FINAL;
         return new Response(
                 status,

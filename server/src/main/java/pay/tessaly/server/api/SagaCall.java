@@ -62,6 +62,10 @@ final class SagaCall<S extends Saga> {
 
     void write(Command command) {
         exchange.write(shard, command, this::onSaga);
+        String traceId = exchange.traceId();
+        if (traceId != null) {
+            exchange.lane().router().read(shard.id(), new Query.Trace(key, traceId), 0, _ -> {});
+        }
     }
 
     void read() {

@@ -33,6 +33,10 @@ public final class Target {
         return decoded(() -> QueryStringDecoder.decodeComponent(segments[number]));
     }
 
+    String rawSegment(int number) {
+        return segments[number];
+    }
+
     public @Nullable String parameter(String name) {
         if (parameters == null) {
             parameters = decoded(() -> new QueryStringDecoder(raw).parameters());

@@ -1,9 +1,14 @@
 package pay.tessaly.server.gateway;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.HttpClient;
+import pay.tessaly.server.metrics.Meters;
+import pay.tessaly.server.metrics.Metric;
+import pay.tessaly.server.metrics.Readings;
 
 /**
  * Where all of one lane's gateway calls queue. It keeps them within the gateway's rate, puts work that is under way
@@ -32,6 +37,8 @@ public final class GatewayDesk {
     private final Loop loop;
     private final Gateway gateway;
     private final long keyTtlMs;
+    private final Meters meters;
+    private final Set<Resolution> unknown = new HashSet<>();
     private final RateLimit limit = new RateLimit();
     private final ArrayDeque<Resolution> underWay = new ArrayDeque<>();
     private final ArrayDeque<Resolution> newWork = new ArrayDeque<>();
@@ -41,22 +48,29 @@ public final class GatewayDesk {
     private int settledThisSecond;
     private double peakSettledPerS;
     private int open;
-    private int unknown;
 
-    /** What the desk has on hand: a second old at most, and readable from any thread. */
-    public record Load(int openCalls, int unknownOutcomes, double callsPerSecondLimit) {}
-
-    private volatile Load load = new Load(0, 0, Double.POSITIVE_INFINITY);
-
-    public GatewayDesk(Loop loop, Gateway gateway, long keyTtlMs) {
+    public GatewayDesk(Loop loop, Gateway gateway, long keyTtlMs, Meters meters) {
+        this.meters = meters;
+        meters.watch(this::measure);
         this.loop = loop;
         this.gateway = gateway;
         this.keyTtlMs = keyTtlMs;
         loop.every(1000, this::onSecond);
     }
 
-    public Load load() {
-        return load;
+    public Meters meters() {
+        return meters;
+    }
+
+    private void measure(Readings readings) {
+        long wallMs = loop.wallMs();
+        readings.add(Metric.OPEN_GATEWAY_CALLS, open);
+        readings.add(Metric.UNKNOWN_OUTCOMES, unknown.size());
+        readings.add(
+                Metric.UNKNOWN_OUTCOME_AGE,
+                unknown.stream()
+                        .mapToLong(each -> wallMs - each.call().sinceMs())
+                        .reduce(0, Math::max));
     }
 
     /** Why no new work should be accepted now, or null. */
@@ -105,7 +119,8 @@ public final class GatewayDesk {
         }
     }
 
-    void observe(Sighting sighting) {
+    void observe(Sighting sighting, long askedMs) {
+        meters.called(sighting.result(), loop.nowMs() - askedMs);
         if (sighting == Sighting.Nothing.THROTTLED) {
             limit.onThrottled(loop.nowMs());
         } else if (sighting == Sighting.Nothing.NO_ANSWER) {
@@ -120,15 +135,18 @@ public final class GatewayDesk {
         owedCalls += weight(resolution);
     }
 
-    void becameUnknown() {
-        unknown++;
+    void becameUnknown(Resolution resolution) {
+        unknown.add(resolution);
+        meters.log().unknown(resolution.call().ref());
     }
 
     void closed(Resolution resolution, boolean settled, boolean wasUnknown) {
         open--;
         owedCalls -= weight(resolution);
         settledThisSecond += settled ? 1 : 0;
-        unknown -= wasUnknown ? 1 : 0;
+        if (wasUnknown) {
+            unknown.remove(resolution);
+        }
     }
 
     private static int weight(Resolution resolution) {
@@ -139,6 +157,5 @@ public final class GatewayDesk {
         peakSettledPerS = Math.max(peakSettledPerS * PEAK_KEPT_PER_S, settledThisSecond);
         settledThisSecond = 0;
         limit.onSecond(loop.nowMs());
-        load = new Load(open, unknown, limit.callsPerSecond());
     }
 }

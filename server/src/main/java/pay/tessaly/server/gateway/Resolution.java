@@ -61,6 +61,10 @@ final class Resolution {
         return call.ref().kind() == OperationRef.Kind.AUTHORIZATION;
     }
 
+    GatewayCall call() {
+        return call;
+    }
+
     boolean isOver() {
         return over;
     }
@@ -97,7 +101,7 @@ final class Resolution {
     }
 
     private void onSighting(Sighting sighting, long askedMs) {
-        driver.desk().observe(sighting);
+        driver.desk().observe(sighting, askedMs);
         switch (sighting) {
             case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
             case Sighting.Pending(String operation) -> {
@@ -148,7 +152,7 @@ final class Resolution {
     private void markUnknown() {
         if (!unknown && !over) {
             unknown = true;
-            driver.desk().becameUnknown();
+            driver.desk().becameUnknown(this);
         }
     }
 

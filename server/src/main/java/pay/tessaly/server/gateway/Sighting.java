@@ -2,6 +2,7 @@ package pay.tessaly.server.gateway;
 
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.server.metrics.Meters;
 
 /** What one exchange with the gateway showed of an operation. */
 public sealed interface Sighting {
@@ -23,5 +24,16 @@ public sealed interface Sighting {
         THROTTLED,
         /** No answer, or one that says nothing. */
         NO_ANSWER
+    }
+
+    default Meters.CallResult result() {
+        return switch (this) {
+            case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;
+            case Pending _ -> Meters.CallResult.PENDING;
+            case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
+            case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
+            case Nothing.THROTTLED -> Meters.CallResult.THROTTLED;
+            case Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
+        };
     }
 }

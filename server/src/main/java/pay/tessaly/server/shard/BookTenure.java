@@ -15,6 +15,7 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.gateway.Driver;
 import pay.tessaly.server.json.Json;
 
@@ -82,6 +83,9 @@ abstract class BookTenure implements Tenure, Effects {
         Query query = Query.read(in);
         if (query instanceof Query.Find find) {
             watches.answer(find, book.find(find.key()), reply);
+        } else if (query instanceof Query.Trace(String key, String traceId)) {
+            site.desk().meters().log().trace(key, traceId);
+            reply.accept(Answer.ok(Verdict.OK::writeReply));
         } else {
             reply.accept(Answer.ok(answer(query)::writeReply));
         }
@@ -100,6 +104,9 @@ abstract class BookTenure implements Tenure, Effects {
     @Override
     public void changed(Saga saga) {
         watches.changed(saga);
+        if (saga.isFinal()) {
+            site.desk().meters().finished(saga);
+        }
     }
 
     @Override

@@ -10,6 +10,8 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.metrics.Metric;
+import pay.tessaly.server.metrics.Readings;
 
 /** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
 final class CheckoutTenure extends BookTenure {
@@ -21,12 +23,26 @@ final class CheckoutTenure extends BookTenure {
 
     private final Orchestrator orchestrator;
     private final OutboxRelay relay;
+    private final Runnable stopMeasuring;
     private long nextExpiryMs = Long.MIN_VALUE;
 
     CheckoutTenure(Site site, Leader leader, Orchestrator orchestrator) {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         relay = new OutboxRelay(site, leader, orchestrator.outbox());
+        stopMeasuring = site.desk().meters().watch(this::measure);
+    }
+
+    private void measure(Readings readings) {
+        long wallMs = site.lane().loop().wallMs();
+        readings.add(Metric.OPEN_CHECKOUTS, orchestrator.openCheckouts().size());
+        readings.add(Metric.OUTBOX_ENTRIES, orchestrator.outbox().size());
+        readings.add(
+                Metric.OUTBOX_LAG,
+                orchestrator.openCheckouts().stream()
+                        .filter(checkout -> checkout.phase() == Checkout.Phase.POSTING)
+                        .mapToLong(checkout -> wallMs - checkout.changedAtMs())
+                        .reduce(0, Math::max));
     }
 
     @Override
@@ -80,5 +96,6 @@ final class CheckoutTenure extends BookTenure {
     public void end() {
         super.end();
         relay.end();
+        stopMeasuring.run();
     }
 }

@@ -39,6 +39,9 @@ public sealed interface Query extends Encodable {
 
     record JournalFrom(long position, int limit) implements Query {}
 
+    /** Tells the leader which trace a saga belongs to, for its log. */
+    record Trace(String key, String traceId) implements Query {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -47,6 +50,7 @@ public sealed interface Query extends Encodable {
             case SellerTotals(String seller, String currency) ->
                 out.number(1).text(seller).text(currency);
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
+            case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -61,6 +65,7 @@ public sealed interface Query extends Encodable {
             case 20 -> new OfLedger(LedgerQuery.read(in));
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
+            case 40 -> new Trace(in.text(), in.text());
             default -> throw MalformedException.unknown("query", tag);
         };
     }

@@ -1,0 +1,63 @@
+package pay.tessaly.server.metrics;
+
+import java.util.List;
+
+/** Everything that a node measures. Times are in milliseconds here, and in seconds at {@code /metrics}. */
+public enum Metric {
+    HTTP_REQUESTS(Type.COUNTER, "Requests answered.", "method", "route", "status"),
+    HTTP_REQUEST_DURATION(Type.TIMES, "Time to answer, for requests that didn't ask to wait.", "method", "route"),
+    REFUSALS(Type.COUNTER, "Requests that were answered with 429, 503 or 504.", "status", "cause"),
+    CHECKOUTS(Type.COUNTER, "Checkouts that ended: completed, or why they were compensated.", "outcome"),
+    OPEN_CHECKOUTS(Type.GAUGE, "Checkouts that aren't final, on the shards that this node leads."),
+    GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result"),
+    GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out."),
+    OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome."),
+    UNKNOWN_OUTCOMES(Type.GAUGE, "Open gateway operations that have had a timeout or an error."),
+    UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on."),
+    OUTBOX_ENTRIES(Type.GAUGE, "Entries that the ledger has yet to acknowledge."),
+    OUTBOX_LAG(Type.AGE, "The longest that a captured checkout has been waiting for the ledger."),
+    REPLICAS(Type.GAUGE, "This node's replicas.", "state"),
+    SHARDS_LED(Type.GAUGE, "Shards that this node leads.", "kind"),
+    LEADERLESS_SHARDS(Type.SHARED, "Shards of which this node knows no live leader."),
+    INTAKE_PAUSED(Type.SHARED, "1 while new work of this kind is refused.", "kind"),
+    DISK_FREE_BYTES(Type.GAUGE, "Free space on the data folder's disk. New work is refused below 512 MiB.");
+
+    static final List<Metric> ALL = List.of(values());
+
+    public enum Type {
+        COUNTER,
+        GAUGE,
+        /** A gauge of which the highest counts. */
+        AGE,
+        /** A gauge about the whole cluster, which every node reports. The highest counts. */
+        SHARED,
+        /** A {@link Times} histogram. */
+        TIMES
+    }
+
+    private final Type type;
+    private final String help;
+    private final String labels;
+
+    Metric(Type type, String help, String... labels) {
+        this.type = type;
+        this.help = help;
+        this.labels = String.join(" ", labels);
+    }
+
+    public Type type() {
+        return type;
+    }
+
+    String help() {
+        return help;
+    }
+
+    public List<String> labels() {
+        return labels.isEmpty() ? List.of() : List.of(labels.split(" "));
+    }
+
+    long combine(long one, long other) {
+        return type == Type.AGE || type == Type.SHARED ? Math.max(one, other) : one + other;
+    }
+}
