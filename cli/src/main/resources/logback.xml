@@ -5,6 +5,8 @@
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
+  <!-- It reports each refusal by a follower that was moved or wiped, which then copies the state as it should. -->
+  <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
   <!-- The load generator has many clients a node, and each would report the same outage. -->
   <logger name="pay.tessaly.http.HttpClient" level="${tpay.client.log.level:-INHERITED}"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             NodeCommand.class,
             InitCommand.class,
+            ClusterCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             GatewayCommand.class,

@@ -40,6 +40,7 @@ public final class Node {
     private final View view = new View();
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
+    private final AtomicBoolean leaving = new AtomicBoolean();
     private final Storage storage;
     private final Membership membership;
     private final Replicas.Shared shared;
@@ -64,13 +65,13 @@ public final class Node {
             });
             lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
         }
-        membership = new Membership(lanes.getFirst(), self, config.seeds(), host, this::place);
+        membership = new Membership(lanes.getFirst(), self, config.seeds(), host, leaving::get, this::place);
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
                 : services.create(lane, shard, archive);
         shared = new Replicas.Shared(
-                self.name(), config.acceptDataLoss(), storage, all, new Semaphore(MAX_IMPORTS), new AtomicBoolean());
+                self.name(), config.acceptDataLoss(), storage, all, new Semaphore(MAX_IMPORTS), leaving);
         lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
     }
 
@@ -161,6 +162,13 @@ public final class Node {
         }
         if (shared.leaving().get()) {
             return "the node is shutting down";
+        }
+        Member listed = view.placement().member(self.name());
+        if (listed == null || !listed.address().equals(self.address())) {
+            return "the directory has yet to admit this node";
+        }
+        if (listed.state() == Member.State.REMOVED) {
+            return "this node has been removed from the cluster";
         }
         for (Shard shard : view.placement().shards()) {
             if (shard.id() == Shard.DIRECTORY_ID) {

@@ -47,7 +47,7 @@ public final class Founding {
 
     public record Outcome(boolean created, String cluster) {}
 
-    private interface Call {
+    public interface Call {
         Answer send() throws InterruptedException;
     }
 
@@ -76,7 +76,7 @@ public final class Founding {
         retry(() -> simulator.get("/sim/stats"));
     }
 
-    private Answer retry(Call call) throws InterruptedException {
+    public Answer retry(Call call) throws InterruptedException {
         while (true) {
             Answer answer = call.send();
             if (answer.isOk()) {

@@ -18,7 +18,8 @@ public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>
         int[] slots = new int[placement.shards().size()];
         Arrays.fill(slots, Shard.NO_SLOT);
         alive.forEach((node, replicas) -> replicas.stream()
-                .filter(ReplicaStatus::leading)
+                .filter(replica ->
+                        replica.leading() && placement.shard(replica.shard()).slotOf(node) != Shard.NO_SLOT)
                 .forEach(replica -> slots[replica.shard()] =
                         placement.shard(replica.shard()).slotOf(node)));
         return slots;

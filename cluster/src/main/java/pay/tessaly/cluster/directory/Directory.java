@@ -3,11 +3,15 @@ package pay.tessaly.cluster.directory;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Change;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
@@ -37,17 +41,54 @@ public final class Directory implements Service {
                 }
             }
             case DirectoryCommand.Configure(long id, String name, String value) -> {
-                if (recentChanges.add(id)) {
+                if (!recentChanges.contains(id)) {
+                    remember(id);
                     adopt(requireNonNull(committed).configured(name, value));
-                }
-                if (recentChanges.size() > REMEMBERED_CHANGES) {
-                    recentChanges.removeFirst();
                 }
                 if (result != null) {
                     result.number(placement().version());
                 }
             }
+            case DirectoryCommand.Amend(Change change) -> {
+                if (change.fromVersion() == requireNonNull(committed).version()) {
+                    adopt(change.applyTo(committed));
+                }
+            }
+            case DirectoryCommand.SetState(long id, String node, Member.State state) -> {
+                String obstacle = recentChanges.contains(id) ? "" : setState(requireNonNull(committed), node, state);
+                if (obstacle.isEmpty()) {
+                    remember(id);
+                }
+                if (result != null) {
+                    result.text(obstacle);
+                }
+            }
         }
+    }
+
+    private void remember(long id) {
+        recentChanges.add(id);
+        if (recentChanges.size() > REMEMBERED_CHANGES) {
+            recentChanges.removeFirst();
+        }
+    }
+
+    private String setState(Placement now, String name, Member.State state) {
+        Member node = now.member(name);
+        if (node == null || node.state() == state) {
+            return node == null && state != Member.State.REMOVED ? "the cluster has no such node" : "";
+        }
+        List<Member> members = now.members().stream()
+                .map(member -> member.equals(node) ? node.with(state) : member)
+                .toList();
+        for (String kind : now.kinds()) {
+            if (node.mayHost(kind)
+                    && members.stream().filter(member -> member.mayHost(kind)).count() < Shard.SLOTS) {
+                return "fewer than three nodes would be left for the " + kind + " shards; add a node first";
+            }
+        }
+        adopt(now.next(true, members, now.shards()));
+        return "";
     }
 
     private void adopt(Placement next) {

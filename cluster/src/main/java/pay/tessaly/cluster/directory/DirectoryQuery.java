@@ -10,8 +10,13 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 
 /** What can be asked of the directory's leader. */
 public sealed interface DirectoryQuery extends Encodable {
-    /** Answered with each shard's leading slot plus one, or 0 if it has no live leader. */
-    record Heartbeat(Member member, List<ReplicaStatus> replicas) implements DirectoryQuery {}
+    /**
+     * Answered with a {@link HeartbeatAnswer}.
+     *
+     * @param leadersDigest of the last list of leaders that the node was sent, or 0
+     */
+    record Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas)
+            implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
     record Status() implements DirectoryQuery {}
@@ -19,9 +24,9 @@ public sealed interface DirectoryQuery extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Heartbeat(Member member, List<ReplicaStatus> replicas) -> {
+            case Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas) -> {
                 member.write(out.number(0));
-                out.list(replicas, ReplicaStatus::write);
+                out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write);
             }
             case Status() -> out.number(1);
         }
@@ -30,7 +35,7 @@ public sealed interface DirectoryQuery extends Encodable {
     static DirectoryQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0 -> new Heartbeat(Member.read(in), in.list(ReplicaStatus::read));
+            case 0 -> new Heartbeat(Member.read(in), in.flag(), in.number(), in.list(ReplicaStatus::read));
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

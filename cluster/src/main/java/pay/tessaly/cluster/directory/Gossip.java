@@ -4,6 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 
@@ -13,6 +14,8 @@ sealed interface Gossip extends Encodable {
     record Hello(long version) implements Gossip {}
 
     record News(Placement placement) implements Gossip {}
+
+    record Changed(Change change) implements Gossip {}
 
     /** From a node without a placement, to the one that it thinks would found the cluster. */
     record Enlist(Member member) implements Gossip {}
@@ -31,6 +34,7 @@ sealed interface Gossip extends Encodable {
             case Waiting(String founder, String obstacle) ->
                 out.number(3).text(founder).text(obstacle);
             case Found(Founding founding) -> founding.write(out.number(4));
+            case Changed(Change change) -> change.write(out.number(5));
         }
     }
 
@@ -42,6 +46,7 @@ sealed interface Gossip extends Encodable {
             case 2 -> new Enlist(Member.read(in));
             case 3 -> new Waiting(in.text(), in.text());
             case 4 -> new Found(Founding.read(in));
+            case 5 -> new Changed(Change.read(in));
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

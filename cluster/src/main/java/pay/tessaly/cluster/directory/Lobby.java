@@ -64,7 +64,7 @@ final class Lobby {
     }
 
     void onEnlist(String from, Member member) {
-        enlisted.put(member.name(), new Enlisted(member, loop.nowMs()));
+        enlisted.put(member.address(), new Enlisted(member, loop.nowMs()));
         greet(from);
     }
 

@@ -2,17 +2,17 @@ package pay.tessaly.cluster.directory;
 
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.store.Format;
@@ -26,6 +26,7 @@ public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final String FILE = "node";
     private static final long TICK_MS = 500;
+    private static final int TICKS_PER_SEED_GREETING = 10;
 
     /** How far ahead in the list of members each neighbour is. */
     private static final List<Integer> NEIGHBOURS = List.of(1, 7, 43, 257);
@@ -37,10 +38,13 @@ public final class Membership {
     private final Executor worker;
     private final Runnable onChange;
     private final Lobby lobby;
-    private long newestVersion;
-    private boolean beating;
+    private final Pulse pulse;
+    private final Editions editions = new Editions();
+    private List<String> neighbours;
+    private long askedForVersion;
 
-    public Membership(Lane lane, Member self, List<String> seeds, Host host, Runnable onChange) {
+    public Membership(
+            Lane lane, Member self, List<String> seeds, Host host, BooleanSupplier leaving, Runnable onChange) {
         this.lane = lane;
         this.self = self;
         this.seeds = seeds;
@@ -48,6 +52,8 @@ public final class Membership {
         this.worker = host.workers().get();
         this.onChange = onChange;
         lobby = new Lobby(lane.loop(), self, this::send);
+        pulse = new Pulse(lane, self, leaving);
+        neighbours = seeds;
         Decoder saved = Format.NODE.read(disk, FILE);
         if (saved != null) {
             String name = saved.text();
@@ -56,66 +62,82 @@ public final class Membership {
                         "the data folder belongs to the node " + name + ", not to " + self.name());
             }
             lane.view().adopt(Placement.read(saved));
-            newestVersion = version();
+            editions.add(lane.view().placement());
         }
     }
 
     public void start() {
         if (lane.view().hasPlacement()) {
-            onChange.run();
+            follow();
+            pulse.start();
         }
         tick();
         lane.loop().every(TICK_MS, this::tick);
     }
 
     private void tick() {
-        greetNeighbours();
+        editions.tick();
+        askedForVersion = 0;
+        greet(neighbours);
         if (!lane.view().hasPlacement()) {
             lobby.tick();
-        } else if (!beating) {
-            beating = true;
-            var heartbeat = new DirectoryQuery.Heartbeat(
-                    self, List.copyOf(lane.view().replicas().values()));
-            lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> {
-                beating = false;
-                if (answer instanceof Answer.Ok ok) {
-                    lane.view().report(ok.body().list(in -> in.count() - 1));
-                }
-            });
+        } else if (!pulse.isAnswered() && lane.loop().random().nextInt(TICKS_PER_SEED_GREETING) == 0) {
+            // After a long absence, its neighbours and the directory that it knew may all be gone.
+            greet(seeds);
         }
     }
 
-    private void greetNeighbours() {
-        List<String> members = lane.view().hasPlacement()
-                ? lane.view().placement().members().stream()
-                        .map(Member::address)
-                        .toList()
-                : List.of();
+    private void follow() {
+        List<String> members =
+                lane.view().placement().members().stream().map(Member::address).toList();
         int own = members.indexOf(self.address());
-        Stream<String> neighbours = own < 0
-                ? seeds.stream()
-                : NEIGHBOURS.stream().map(ahead -> members.get((own + ahead) % members.size()));
-        neighbours.distinct().forEach(address -> send(address, new Gossip.Hello(version())));
+        neighbours = own < 0
+                ? seeds
+                : NEIGHBOURS.stream()
+                        .map(ahead -> members.get((own + ahead) % members.size()))
+                        .distinct()
+                        .toList();
+        onChange.run();
+    }
+
+    private void greet(List<String> addresses) {
+        addresses.forEach(address -> send(address, new Gossip.Hello(version())));
     }
 
     public void receive(String from, Decoder letter) {
         Gossip gossip = Gossip.read(letter);
         if (gossip instanceof Gossip.News(Placement placement)) {
             offer(placement);
-        } else if (gossip instanceof Gossip.Hello(long version) && version > newestVersion) {
-            send(from, new Gossip.Hello(version()));
-        } else if (lane.view().hasPlacement()) {
-            if ((gossip instanceof Gossip.Hello(long version) ? version : 0) < version()) {
-                send(from, new Gossip.News(lane.view().placement()));
+        } else if (gossip instanceof Gossip.Changed(Change change)) {
+            Placement base = editions.get(change.fromVersion());
+            if (base != null && change.toVersion() > editions.newestVersion()) {
+                offer(change.applyTo(base));
             }
-        } else if (newestVersion == 0) {
+        } else if (gossip instanceof Gossip.Hello(long version) && version > editions.newestVersion()) {
+            // Several neighbours announce each version, and one copy is enough.
+            if (version > askedForVersion) {
+                askedForVersion = version;
+                send(from, new Gossip.Hello(version()));
+            }
+        } else if (lane.view().hasPlacement()) {
+            update(from, gossip instanceof Gossip.Hello(long version) ? version : 0);
+        } else if (editions.newestVersion() == 0) {
             receiveInLobby(from, gossip);
+        }
+    }
+
+    private void update(String address, long theirVersion) {
+        Encodable update = theirVersion < version()
+                ? editions.update(theirVersion, lane.view().placement())
+                : null;
+        if (update != null) {
+            send(address, update);
         }
     }
 
     private void receiveInLobby(String from, Gossip gossip) {
         switch (gossip) {
-            case Gossip.Hello _, Gossip.News _ -> lobby.greet(from);
+            case Gossip.Hello _, Gossip.News _, Gossip.Changed _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
             case Gossip.Found(Founding founding) -> {
@@ -129,19 +151,23 @@ public final class Membership {
 
     /** Follows this placement if it is the newest so far, once it is saved. */
     public void offer(Placement placement) {
-        if (placement.version() <= newestVersion) {
+        if (placement.version() <= editions.newestVersion()) {
             return;
         }
-        newestVersion = placement.version();
+        editions.add(placement);
         worker.execute(() -> {
             Encoder saved = new Encoder().text(self.name());
             placement.write(saved);
             Format.NODE.write(disk, FILE, saved);
             lane.loop().execute(() -> {
-                LOG.info("following placement {} of the cluster {}", placement.version(), placement.clusterName());
+                boolean first = !lane.view().hasPlacement();
                 lane.view().adopt(placement);
-                onChange.run();
-                greetNeighbours();
+                follow();
+                greet(neighbours);
+                if (first) {
+                    LOG.info("this node belongs to the cluster {}", placement.clusterName());
+                    pulse.start();
+                }
             });
         });
     }
@@ -156,7 +182,7 @@ public final class Membership {
         return lane.view().hasPlacement() ? lane.view().placement().version() : 0;
     }
 
-    private void send(String address, Gossip gossip) {
+    private void send(String address, Encodable gossip) {
         lane.mail().send(address, Letter.Type.GOSSIP, 0, gossip);
     }
 }

@@ -1,7 +1,7 @@
 package pay.tessaly.cluster.directory;
 
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,33 +9,36 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.plan.Planner;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Tenure;
 
 /** The directory's leader: it hears the nodes' heartbeats, and decides the next placement. */
 final class Supervisor implements Tenure {
-    private static final long SILENT_MS = 3000;
-
-    private record Heard(DirectoryQuery.Heartbeat heartbeat, long atMs) {}
+    private static final Answer NO_NEWS = Answer.ok(new HeartbeatAnswer.NoNews());
+    private static final int ROUNDS_PER_HEARTBEAT = 3;
 
     private final Loop loop;
     private final Directory directory;
     private final Leader leader;
-    private final long startedMs;
-    private final Map<String, Heard> heard = new TreeMap<>();
-    private Answer leaders = Answer.unavailable("the directory has yet to hear from the nodes");
+    private final Roster roster;
+    private Answer leaders = NO_NEWS;
+    private long leadersDigest;
     private long proposedVersion;
+    private long nextRoundMs;
 
     Supervisor(Loop loop, Directory directory, Leader leader) {
         this.loop = loop;
         this.directory = directory;
         this.leader = leader;
-        startedMs = loop.nowMs();
+        roster = new Roster(loop, directory::placement);
+        nextRoundMs = loop.nowMs();
     }
 
     @Override
@@ -45,44 +48,85 @@ final class Supervisor implements Tenure {
 
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
-        switch (DirectoryQuery.read(query)) {
-            case DirectoryQuery.Heartbeat heartbeat -> {
-                heard.put(heartbeat.member().name(), new Heard(heartbeat, loop.nowMs()));
-                reply.accept(leaders);
-            }
-            case DirectoryQuery.Status() -> reply.accept(Answer.ok(status()));
+        reply.accept(
+                switch (DirectoryQuery.read(query)) {
+                    case DirectoryQuery.Heartbeat heartbeat -> answer(heartbeat);
+                    case DirectoryQuery.Status() ->
+                        hasHeardAll()
+                                ? Answer.ok(status())
+                                : Answer.unavailable("the directory has yet to hear from the nodes");
+                });
+    }
+
+    private Answer answer(DirectoryQuery.Heartbeat heartbeat) {
+        if (!roster.hear(heartbeat)) {
+            return Answer.ok(new HeartbeatAnswer.NameTaken());
         }
+        return heartbeat.leadersDigest() == leadersDigest ? NO_NEWS : leaders;
+    }
+
+    /** A new leader mustn't take a node for silent only because it hasn't heard from it yet. */
+    private boolean hasHeardAll() {
+        return roster.isComplete()
+                || directory.placement().members().stream()
+                        .allMatch(node -> roster.of(node.name()).isAlive());
     }
 
     private ClusterStatus status() {
         Map<String, List<ReplicaStatus>> alive = new TreeMap<>();
-        heard.forEach((name, last) -> alive.put(name, last.heartbeat.replicas()));
+        roster.alive().forEach(last -> alive.put(last.member().name(), last.replicas()));
         return new ClusterStatus(directory.placement(), alive);
     }
 
     @Override
     public void tick() {
-        heard.values().removeIf(last -> loop.nowMs() - last.atMs > SILENT_MS);
-        Placement placement = directory.placement();
-        List<Integer> slots = Arrays.stream(status().leaders()).boxed().toList();
-        boolean allLed = !slots.contains(Shard.NO_SLOT);
-        // A new leader mustn't report shards as leaderless only because it hasn't heard from their nodes yet.
-        if (allLed || loop.nowMs() - startedMs > SILENT_MS) {
-            leaders = Answer.ok(out -> out.list(slots, (slot, to) -> to.number(slot + 1)));
+        if (loop.nowMs() < nextRoundMs || !leader.holdsLease()) {
+            return;
         }
-        Map<String, Member> members = new LinkedHashMap<>();
-        placement.members().forEach(member -> members.put(member.name(), member));
-        heard.values()
-                .forEach(last -> members.merge(
-                        last.heartbeat.member().name(),
-                        last.heartbeat.member(),
-                        (known, now) -> now.with(known.state())));
-        boolean founded = placement.isFounded() || allLed;
-        boolean changed = founded != placement.isFounded()
-                || !List.copyOf(members.values()).equals(List.copyOf(placement.members()));
-        if (changed && proposedVersion <= placement.version()) {
-            proposedVersion = placement.version() + 1;
-            leader.propose(new DirectoryCommand.Replace(placement.next(founded, members.values(), placement.shards())));
+        nextRoundMs = loop.nowMs() + roster.periodMs() / ROUNDS_PER_HEARTBEAT;
+        roster.refresh();
+        var leading = HeartbeatAnswer.Leading.of(status().leaders());
+        boolean allLed = !leading.slots().contains(Shard.NO_SLOT);
+        if (allLed || roster.isComplete()) {
+            leaders = Answer.ok(leading);
+            leadersDigest = leading.digest();
+        }
+        Placement now = directory.placement();
+        if (proposedVersion <= now.version()) {
+            List<Shard> shards = now.isFounded() && hasHeardAll() ? Planner.plan(now, roster) : now.shards();
+            propose(now, now.next(now.isFounded() || allLed, members(now, shards), shards));
+        }
+    }
+
+    private Collection<Member> members(Placement now, List<Shard> shards) {
+        Map<String, Member> members = new HashMap<>();
+        for (Member member : now.members()) {
+            if (!mayForget(member, shards)) {
+                members.put(member.name(), member);
+            }
+        }
+        roster.alive()
+                .map(DirectoryQuery.Heartbeat::member)
+                .forEach(heard -> members.merge(heard.name(), heard, (known, _) -> heard.with(known.state())));
+        return members.values();
+    }
+
+    /** A removed node stays listed while it runs, or its next heartbeat would make it a member again. */
+    private boolean mayForget(Member member, List<Shard> shards) {
+        return member.state() == Member.State.REMOVED
+                && roster.isComplete()
+                && !roster.of(member.name()).isAlive()
+                && shards.stream().noneMatch(shard -> shard.involves(member.name()));
+    }
+
+    private void propose(Placement now, Placement next) {
+        Change change = Change.between(now, next);
+        if (next.isFounded() != now.isFounded()
+                || !change.members().isEmpty()
+                || !change.forgotten().isEmpty()
+                || !change.shards().isEmpty()) {
+            proposedVersion = next.version();
+            leader.propose(now.isFounded() ? new DirectoryCommand.Amend(change) : new DirectoryCommand.Replace(next));
         }
     }
 

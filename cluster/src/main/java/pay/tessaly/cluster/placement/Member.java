@@ -15,9 +15,11 @@ public record Member(String name, String address, String zone, List<String> role
         implements Encodable {
     public enum State {
         ACTIVE,
-        DRAINING;
+        DRAINING,
+        /** Drained for good. It is forgotten once it has nothing left and has stopped. */
+        REMOVED;
 
-        static final List<State> ALL = List.of(values());
+        public static final List<State> ALL = List.of(values());
     }
 
     public boolean mayHost(String kind) {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,11 @@ public final class Placement implements Encodable {
         this.clusterId = clusterId;
         this.version = version;
         this.founded = founded;
-        members.forEach(member -> this.members.put(member.name(), member));
+        members.stream()
+                .sorted(Comparator.comparing(Member::name))
+                .forEach(member -> this.members.put(member.name(), member));
         this.shards = List.copyOf(shards);
-        byKind = shards.stream().collect(Collectors.groupingBy(Shard::kind));
+        byKind = shards.stream().collect(Collectors.groupingBy(Shard::kind, TreeMap::new, Collectors.toList()));
     }
 
     /** The next version, with these members and shards. */
@@ -96,6 +100,10 @@ public final class Placement implements Encodable {
         return byKind.getOrDefault(kind, List.of());
     }
 
+    public Set<String> kinds() {
+        return Collections.unmodifiableSet(byKind.keySet());
+    }
+
     public Shard shard(int id) {
         return shards.get(id);
     }
@@ -118,17 +126,20 @@ public final class Placement implements Encodable {
                 .flag(founded)
                 .list(members.values(), Member::write)
                 .list(shards, Shard::write);
+        writeSettings(settings, out);
+    }
+
+    static void writeSettings(Map<String, String> settings, Encoder out) {
         out.list(settings.entrySet(), (setting, to) -> to.text(setting.getKey()).text(setting.getValue()));
     }
 
     public static Placement read(Decoder in) {
         return new Placement(
-                in.number(),
-                in.number(),
-                in.flag(),
-                in.list(Member::read),
-                in.list(Shard::read),
-                in.list(from -> Map.entry(from.text(), from.text())).stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+                in.number(), in.number(), in.flag(), in.list(Member::read), in.list(Shard::read), readSettings(in));
+    }
+
+    static Map<String, String> readSettings(Decoder in) {
+        return in.list(from -> Map.entry(from.text(), from.text())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 }

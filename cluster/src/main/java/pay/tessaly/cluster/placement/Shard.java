@@ -1,6 +1,8 @@
 package pay.tessaly.cluster.placement;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -33,6 +35,35 @@ public record Shard(
      * {@code from} keeps its data until the move is cleared.
      */
     public record Move(int slot, String from, String to) {}
+
+    public String node(int slot) {
+        return seats.get(slot).node;
+    }
+
+    /** The node that will have the slot once the move, if any, is over. */
+    public String destination(int slot) {
+        return move != null && move.slot == slot ? move.to : node(slot);
+    }
+
+    /** The other two slots. */
+    public IntStream peers(int slot) {
+        return IntStream.of((slot + 1) % SLOTS, (slot + 2) % SLOTS);
+    }
+
+    public Shard preferring(int slot) {
+        return new Shard(id, kind, index, seats, slot, move);
+    }
+
+    public Shard moving(@Nullable Move next) {
+        return new Shard(id, kind, index, seats, preferred, next);
+    }
+
+    /** With the slot given to this node, under the next epoch. */
+    public Shard seating(int slot, String node) {
+        List<Seat> next = new ArrayList<>(seats);
+        next.set(slot, new Seat(node, seats.get(slot).epoch + 1));
+        return new Shard(id, kind, index, List.copyOf(next), preferred, move);
+    }
 
     public int slotOf(String node) {
         int slot = SLOTS - 1;

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,6 +85,7 @@ final class Replica {
             }
             voter.resume(service);
         }
+        copied = copied && shard.isMovingTo(shared.node());
         publish();
     }
 
@@ -93,7 +96,9 @@ final class Replica {
         if (service != null) {
             store.checkpointIfDue(service);
             if (voter == null && !copied && shard().isMovingTo(shared.node())) {
-                copyFrom(lane.loop().random().nextInt(Shard.SLOTS));
+                // Not from the slot that is moving, whose node may be dead.
+                int moving = requireNonNull(shard().move()).slot();
+                copyFrom((moving + 1 + lane.loop().random().nextInt(Shard.SLOTS - 1)) % Shard.SLOTS);
             }
             if (lane.loop().nowMs() >= nextScrubMs) {
                 nextScrubMs = lane.loop().nowMs() + SCRUB_EVERY_MS;

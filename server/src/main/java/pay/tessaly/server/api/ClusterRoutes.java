@@ -5,15 +5,18 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
+import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.DirectoryQuery;
 import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Kinds;
 import tools.jackson.core.JsonGenerator;
 
-/** Founding the cluster, and looking at it. */
+/** Founding the cluster, looking at it, and taking nodes out of it. */
 public final class ClusterRoutes {
     private static final int MAX_NODES = 10_000;
     private static final int MAX_SHARDS = 16_384;
@@ -30,7 +33,22 @@ public final class ClusterRoutes {
     public List<Route> routes() {
         return List.of(
                 new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
-                new Route("GET", "/v1/cluster", Route.Access.READ, ClusterRoutes::status));
+                new Route("GET", "/v1/cluster", Route.Access.READ, ClusterRoutes::status),
+                new Route(
+                        "PUT",
+                        "/v1/cluster/nodes/{name}/drain",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.DRAINING)),
+                new Route(
+                        "DELETE",
+                        "/v1/cluster/nodes/{name}/drain",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.ACTIVE)),
+                new Route(
+                        "DELETE",
+                        "/v1/cluster/nodes/{name}",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.REMOVED)));
     }
 
     private void init(Exchange exchange) {
@@ -52,6 +70,29 @@ public final class ClusterRoutes {
         }
     }
 
+    private static void setState(Exchange exchange, Member.State state) {
+        String name = exchange.id(4, "name");
+        if (exchange.placement().member(name) == null) {
+            throw Problem.notFound("the cluster has no such node");
+        }
+        exchange.lane()
+                .router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryCommand.SetState(
+                                exchange.lane().loop().random().nextLong(Long.MAX_VALUE), name, state),
+                        answer -> exchange.run(() -> {
+                            String obstacle = Exchange.body(answer).text();
+                            if (!obstacle.isEmpty()) {
+                                throw new Problem(409, "cannot_change_node", obstacle);
+                            }
+                            exchange.json(
+                                    200,
+                                    json -> json.writeStringProperty("name", name)
+                                            .writeStringProperty("state", Json.name(state)));
+                        }));
+    }
+
     private static void status(Exchange exchange) {
         exchange.lane()
                 .router()
@@ -63,6 +104,17 @@ public final class ClusterRoutes {
                             ClusterStatus status = ClusterStatus.read(Exchange.body(answer));
                             exchange.json(200, json -> show(status, json));
                         }));
+    }
+
+    private static String stateAt(ClusterStatus status, String node, Shard shard) {
+        List<ReplicaStatus> replicas = status.alive().get(node);
+        return replicas == null
+                ? "down"
+                : Json.name(replicas.stream()
+                        .filter(replica -> replica.shard() == shard.id())
+                        .map(ReplicaStatus::state)
+                        .findFirst()
+                        .orElse(ReplicaStatus.State.LOADING));
     }
 
     private static void show(ClusterStatus status, JsonGenerator json) {
@@ -78,6 +130,7 @@ public final class ClusterRoutes {
                         .writeStringProperty("address", member.address())
                         .writeStringProperty("zone", member.zone())
                         .writePOJOProperty("roles", member.roles())
+                        .writeNumberProperty("cores", member.cores())
                         .writeStringProperty("state", Json.name(member.state()))
                         .writeBooleanProperty("alive", status.alive().containsKey(member.name())));
         Json.objects(json, "shards", placement.shards(), shard -> {
@@ -86,6 +139,20 @@ public final class ClusterRoutes {
                     .writeStringProperty("kind", shard.kind())
                     .writePOJOProperty("replicas", nodes);
             Json.optional(json, "leader", leaders[shard.id()] == Shard.NO_SLOT ? "" : nodes.get(leaders[shard.id()]));
+            json.writeStringProperty("preferred_leader", shard.node(shard.preferred()))
+                    .writePOJOProperty(
+                            "replica_states",
+                            nodes.stream()
+                                    .map(name -> stateAt(status, name, shard))
+                                    .toList());
+            Shard.Move move = shard.move();
+            if (move != null) {
+                json.writeObjectPropertyStart("move")
+                        .writeStringProperty("from", move.from())
+                        .writeStringProperty("to", move.to())
+                        .writeStringProperty("state", stateAt(status, move.to(), shard))
+                        .writeEndObject();
+            }
         });
     }
 }

@@ -1,0 +1,110 @@
+package pay.tessaly.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Founding;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "cluster", description = "Look at a cluster, or take a node out of it. Needs TPAY_ADMIN_KEY.")
+final class ClusterCommand {
+    /** Enough for the directory to elect a leader and hear from the nodes. */
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration STUCK = Duration.ofSeconds(30);
+
+    @Command(
+            name = "status",
+            description =
+                    "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica.")
+    int status(
+            @Mixin NodeAccess access,
+            @Option(names = "--json", description = "Print every node and shard as JSON.") boolean json)
+            throws InterruptedException {
+        ClusterReport report = report(access.client());
+        if (json) {
+            System.out.println(report.json().toPrettyString());
+        } else {
+            report.print(System.out);
+        }
+        return report.isHealthy() ? 0 : 1;
+    }
+
+    @Command(
+            name = "drain",
+            description = "Move every replica off a node, and wait for that. Interrupting it doesn't stop the moves.")
+    int drain(
+            @Mixin NodeAccess access,
+            @Parameters(paramLabel = "NODE", description = "Its name.") String node,
+            @Option(names = "--cancel", description = "Give a drained or removed node its share again.") boolean cancel)
+            throws InterruptedException {
+        AdminClient client = access.client();
+        call(client, cancel ? "DELETE" : "PUT", pathOf(node) + "/drain");
+        if (cancel) {
+            System.out.println(node + " will be given its share again.");
+        } else {
+            awaitEmpty(client, node);
+            System.out.println(node + " is drained. It can be stopped or removed.");
+        }
+        return 0;
+    }
+
+    @Command(
+            name = "remove",
+            description = "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.")
+    int remove(@Mixin NodeAccess access, @Parameters(paramLabel = "NODE", description = "Its name.") String node)
+            throws InterruptedException {
+        AdminClient client = access.client();
+        call(client, "DELETE", pathOf(node));
+        awaitEmpty(client, node);
+        System.out.println(node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
+        return 0;
+    }
+
+    private static void awaitEmpty(AdminClient client, String node) throws InterruptedException {
+        int shown = 0;
+        long shownNanos = System.nanoTime();
+        while (true) {
+            ClusterReport report = report(client);
+            List<JsonNode> left = report.shardsAt(node).toList();
+            if (left.isEmpty()) {
+                return;
+            }
+            if (report.nodes()
+                    .anyMatch(each -> each.path("name").asString().equals(node)
+                            && each.path("state").asString().equals("active"))) {
+                throw new CommandFailure("someone has cancelled the drain of " + node);
+            }
+            boolean stuck = System.nanoTime() - shownNanos > STUCK.toNanos();
+            if (left.size() != shown || stuck) {
+                System.out.println("Replicas left on " + node + ": " + left.size()
+                        + (stuck ? ". " + ClusterReport.describe(left.getFirst()) : ""));
+                shown = left.size();
+                shownNanos = System.nanoTime();
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    private static String pathOf(String node) {
+        return "/v1/cluster/nodes/" + URLEncoder.encode(node, UTF_8);
+    }
+
+    private static ClusterReport report(AdminClient client) throws InterruptedException {
+        return new ClusterReport(call(client, "GET", "/v1/cluster").json());
+    }
+
+    private static Answer call(AdminClient client, String method, String path) throws InterruptedException {
+        return new Founding(PATIENCE, () -> {}, System.err::println).retry(() -> client.send(method, path, ""));
+    }
+}

@@ -1,0 +1,68 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Lane;
+
+/** Sends one node's heartbeats, and learns from the answers which replica leads each shard. */
+final class Pulse {
+    private static final long MIN_PERIOD_MS = 500;
+
+    /** Nodes of a large cluster beat more slowly, so that the directory never hears more than this. */
+    private static final long MAX_BEATS_PER_S = 500;
+
+    private final Lane lane;
+    private final Member self;
+    private final BooleanSupplier leaving;
+    private long leadersDigest;
+    private boolean waiting;
+    private boolean answered;
+
+    Pulse(Lane lane, Member self, BooleanSupplier leaving) {
+        this.lane = lane;
+        this.self = self;
+        this.leaving = leaving;
+    }
+
+    static long periodMs(Placement placement) {
+        return Math.max(MIN_PERIOD_MS, placement.members().size() * 1000L / MAX_BEATS_PER_S);
+    }
+
+    /** Whether the last heartbeat got through. */
+    boolean isAnswered() {
+        return answered;
+    }
+
+    /** Goes on for good. The node must have a placement. */
+    void start() {
+        if (!waiting) {
+            waiting = true;
+            var heartbeat = new DirectoryQuery.Heartbeat(
+                    self,
+                    leaving.getAsBoolean(),
+                    leadersDigest,
+                    List.copyOf(lane.view().replicas().values()));
+            lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, this::onAnswer);
+        }
+        lane.loop().schedule(periodMs(lane.view().placement()), this::start);
+    }
+
+    private void onAnswer(Answer answer) {
+        waiting = false;
+        answered = answer instanceof Answer.Ok;
+        if (answer instanceof Answer.Ok ok) {
+            switch (HeartbeatAnswer.read(ok.body())) {
+                case HeartbeatAnswer.NoNews() -> {}
+                case HeartbeatAnswer.Leading(long digest, List<Integer> slots) -> {
+                    leadersDigest = digest;
+                    lane.view().report(slots);
+                }
+                case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.plan.Health;
+
+/** The heartbeats that one leader of the directory has heard. */
+final class Roster implements Health {
+    /** Longer than a restart, so that one copies nothing. */
+    static final long DEAD_MS = 60_000;
+
+    private static final long MIN_SILENT_MS = 3000;
+    private static final long SLACK_MS = 300;
+
+    private record Heard(DirectoryQuery.Heartbeat heartbeat, long atMs) {}
+
+    /** A node at another address than the one that has its name. */
+    private record Claim(long firstMs, long lastMs) {}
+
+    private final Loop loop;
+    private final Supplier<Placement> placement;
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Claim> claimsByAddress = new HashMap<>();
+    private long listeningSinceMs;
+    private long nowMs;
+
+    Roster(Loop loop, Supplier<Placement> placement) {
+        this.loop = loop;
+        this.placement = placement;
+        nowMs = loop.nowMs();
+        listeningSinceMs = nowMs;
+    }
+
+    /** Fixes the moment that all answers are as of. Time in which the directory itself was away counts against nobody. */
+    void refresh() {
+        if (loop.nowMs() - nowMs > silentMs()) {
+            listeningSinceMs = loop.nowMs();
+        }
+        nowMs = loop.nowMs();
+        heard.values().removeIf(last -> nowMs - last.atMs > DEAD_MS);
+        claimsByAddress.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
+    }
+
+    /** Whether every live node has had time to be heard. */
+    boolean isComplete() {
+        return nowMs - listeningSinceMs > silentMs();
+    }
+
+    /** Returns false if another live node has the name. A node may change its address once the old one is silent. */
+    boolean hear(DirectoryQuery.Heartbeat heartbeat) {
+        Member node = heartbeat.member();
+        Heard last = heard.get(node.name());
+        Member holder = last == null ? placement.get().member(node.name()) : last.heartbeat.member();
+        long atMs = loop.nowMs();
+        if (holder == null
+                || holder.address().equals(node.address())
+                || (isComplete() && !of(node.name()).isAlive())) {
+            heard.put(node.name(), new Heard(heartbeat, atMs));
+            return true;
+        }
+        Claim claim =
+                claimsByAddress.merge(node.address(), new Claim(atMs, atMs), (old, _) -> new Claim(old.firstMs, atMs));
+        // A heartbeat from just before a restart can arrive late, so the holder must be heard well after the claim.
+        return last == null || last.atMs - claim.firstMs < silentMs();
+    }
+
+    @Override
+    public Presence of(String node) {
+        Heard last = heard.get(node);
+        if (last == null || nowMs - last.atMs > silentMs()) {
+            return last == null && nowMs - listeningSinceMs > DEAD_MS ? Presence.DEAD : Presence.SILENT;
+        }
+        return last.heartbeat.leaving() || nowMs - last.atMs > periodMs() + SLACK_MS
+                ? Presence.DOUBTFUL
+                : Presence.STEADY;
+    }
+
+    @Override
+    public @Nullable ReplicaStatus replica(String node, int shard) {
+        Heard last = heard.get(node);
+        if (last != null && of(node).isAlive()) {
+            for (ReplicaStatus replica : last.heartbeat.replicas()) {
+                if (replica.shard() == shard) {
+                    return replica;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** The last heartbeat of each live node. */
+    Stream<DirectoryQuery.Heartbeat> alive() {
+        return heard.values().stream()
+                .map(Heard::heartbeat)
+                .filter(last -> of(last.member().name()).isAlive());
+    }
+
+    long periodMs() {
+        return Pulse.periodMs(placement.get());
+    }
+
+    private long silentMs() {
+        return Math.max(MIN_SILENT_MS, 3 * periodMs());
+    }
+}

@@ -1,0 +1,83 @@
+package pay.tessaly.cluster.plan;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Member;
+
+/** The nodes that can take replicas of one kind, emptiest first. */
+final class Hosts {
+    private final Tally ofKind = new Tally();
+    private final Map<String, Member> byName = new HashMap<>();
+    private final NavigableSet<Member> emptiestFirst;
+    private final long zones;
+
+    /** @param others the replicas of other kinds, which only break ties */
+    Hosts(List<Member> hosts, Tally others) {
+        emptiestFirst = new TreeSet<>(Comparator.comparingDouble(ofKind::costOfOneMore)
+                .thenComparingDouble(others::costOfOneMore)
+                .thenComparing(Member::name));
+        hosts.forEach(host -> byName.put(host.name(), host));
+        emptiestFirst.addAll(hosts);
+        zones = hosts.stream().map(Member::zone).distinct().count();
+    }
+
+    void count(String node, int change) {
+        Member host = byName.get(node);
+        if (host != null) {
+            emptiestFirst.remove(host);
+            ofKind.add(node, change);
+            emptiestFirst.add(host);
+        }
+    }
+
+    /** The node that should join these replicas: in the zone that has fewest of them, and then the emptiest. */
+    @Nullable
+    Member best(List<Member> peers, Predicate<Member> allowed) {
+        long leastPossible = peers.size() / Math.max(1, zones);
+        Member best = null;
+        for (Member host : emptiestFirst) {
+            if (!peers.contains(host) && allowed.test(host)) {
+                if (best == null || crowding(host, peers) < crowding(best, peers)) {
+                    best = host;
+                }
+                if (crowding(best, peers) <= leastPossible) {
+                    break;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Whether some node might be a better place than this one for a replica with these peers. It is cheap. */
+    boolean mayImproveOn(Member from, List<Member> peers) {
+        return crowding(from, peers) > peers.size() / Math.max(1, zones)
+                || (!emptiestFirst.isEmpty() && evensOut(from, emptiestFirst.getFirst()));
+    }
+
+    boolean improves(Member from, Member to, List<Member> peers) {
+        long change = crowding(to, peers) - crowding(from, peers);
+        return change < 0 || (change == 0 && evensOut(from, to));
+    }
+
+    double fullness(Member host) {
+        return ofKind.gainOfOneLess(host);
+    }
+
+    private boolean evensOut(Member from, Member to) {
+        return ofKind.costOfOneMore(to) < ofKind.gainOfOneLess(from);
+    }
+
+    private static long crowding(Member host, List<Member> peers) {
+        long inZone = 0;
+        for (Member peer : peers) {
+            inZone += peer.zone().equals(host.zone()) ? 1 : 0;
+        }
+        return inZone;
+    }
+}

@@ -1,0 +1,45 @@
+package pay.tessaly.cluster.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Shard;
+
+/** Lays out the shards of a new cluster, one kind after another. */
+public final class Layout {
+    private final Map<String, Member> members = new TreeMap<>();
+    private final List<Shard> shards = new ArrayList<>();
+    private final Tally earlier = new Tally();
+
+    public Layout(Collection<Member> members) {
+        members.forEach(member -> this.members.put(member.name(), member));
+    }
+
+    /** At least three members must have the role. */
+    public void add(String kind, int count) {
+        Hosts hosts = new Hosts(
+                members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier);
+        List<Shard> added = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            List<Member> chosen = new ArrayList<>();
+            while (chosen.size() < Shard.SLOTS) {
+                chosen.add(requireNonNull(hosts.best(chosen, _ -> true)));
+                hosts.count(chosen.getLast().name(), 1);
+            }
+            List<Shard.Seat> seats =
+                    chosen.stream().map(host -> new Shard.Seat(host.name(), 1)).toList();
+            added.add(new Shard(shards.size() + index, kind, index, seats, index % Shard.SLOTS, null));
+        }
+        added.forEach(shard -> shard.seats().forEach(seat -> earlier.add(seat.node(), 1)));
+        shards.addAll(Leaders.balance(added, name -> requireNonNull(members.get(name)), _ -> true));
+    }
+
+    public List<Shard> shards() {
+        return List.copyOf(shards);
+    }
+}

@@ -1,0 +1,64 @@
+package pay.tessaly.cluster.plan;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * Takes a move through its steps: copy, switch the seat, clear. Each step is in the placement, so whichever node leads
+ * the directory next goes on from there.
+ */
+record Moves(Health health) {
+    Shard advance(Shard shard, Predicate<String> mayTake) {
+        Shard.Move move = shard.move();
+        if (move == null) {
+            return shard;
+        }
+        if (shard.node(move.slot()).equals(move.to())) {
+            return isCurrent(shard, move.slot()) ? shard.moving(null) : shard;
+        }
+        if (!mayTake.test(move.to())
+                || shard.peers(move.slot())
+                        .anyMatch(peer -> !health.of(shard.node(peer)).isAlive())) {
+            return shard.moving(null);
+        }
+        return maySwitch(shard, move) ? shard.seating(move.slot(), move.to()) : shard;
+    }
+
+    /** The new host counts as damaged until it has caught up, and a shard can bear only one such replica. */
+    private boolean maySwitch(Shard shard, Shard.Move move) {
+        ReplicaStatus copy = health.replica(move.to(), shard.id());
+        ReplicaStatus old = health.replica(shard.node(move.slot()), shard.id());
+        return copy != null
+                && copy.state() == ReplicaStatus.State.COPIED
+                && health.of(move.to()) == Health.Presence.STEADY
+                && (old == null || !old.leading())
+                && shard.preferred() != move.slot()
+                && arePeersCurrent(shard, move.slot());
+    }
+
+    boolean arePeersCurrent(Shard shard, int slot) {
+        return shard.peers(slot).allMatch(peer -> isCurrent(shard, peer));
+    }
+
+    private boolean isCurrent(Shard shard, int slot) {
+        Shard.Seat seat = shard.seats().get(slot);
+        ReplicaStatus status = health.replica(seat.node(), shard.id());
+        return status != null
+                && status.state() == ReplicaStatus.State.CURRENT
+                && status.epoch() == seat.epoch()
+                && health.of(seat.node()) == Health.Presence.STEADY;
+    }
+
+    /** Whether both peers run, and one of them can't start without this slot. */
+    boolean arePeersWaitingFor(Shard shard, int slot) {
+        List<ReplicaStatus> peers = shard.peers(slot)
+                .mapToObj(peer -> health.replica(shard.node(peer), shard.id()))
+                .filter(Objects::nonNull)
+                .toList();
+        return peers.size() == Shard.SLOTS - 1
+                && peers.stream().anyMatch(peer -> peer.state() == ReplicaStatus.State.WAITING_FOR_PEERS);
+    }
+}

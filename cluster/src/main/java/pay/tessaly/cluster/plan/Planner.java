@@ -1,0 +1,189 @@
+package pay.tessaly.cluster.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+
+/** Works out the next step towards a cluster that is whole and even. Once it is, the shards come back unchanged. */
+public final class Planner {
+    /** These throttle moves, to leave disks and networks to live traffic. */
+    static final int MAX_MOVES_TO_NODE = 2;
+
+    static final int MAX_MOVES_OF_NODES_SHARDS = 6;
+    static final int MAX_MOVES = 128;
+
+    /** Why a replica might move, most urgent first. */
+    private enum Reason {
+        LOST,
+        UNWANTED,
+        BALANCE
+    }
+
+    private final Placement placement;
+    private final Health health;
+    private final Moves moves;
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<String, Hosts> hostsByKind = new TreeMap<>();
+    private final Tally arriving = new Tally();
+    private final Tally serving = new Tally();
+    private int underWay;
+
+    private Planner(Placement placement, Health health) {
+        this.placement = placement;
+        this.health = health;
+        moves = new Moves(health);
+    }
+
+    public static List<Shard> plan(Placement placement, Health health) {
+        return new Planner(placement, health).plan();
+    }
+
+    private List<Shard> plan() {
+        for (Shard shard : placement.shards()) {
+            shards.add(moves.advance(shard, node -> mayTake(member(node), shard.kind())));
+        }
+        shards.stream().filter(shard -> shard.move() != null).forEach(shard -> countMove(shard, 1));
+        placement.kinds().forEach(kind -> hostsByKind.put(kind, hosts(kind)));
+        for (Reason reason : Reason.values()) {
+            for (int id = 0; id < shards.size(); id++) {
+                consider(shards.get(id), reason);
+            }
+        }
+        for (String kind : placement.kinds()) {
+            List<Shard> ofKind =
+                    shards.stream().filter(shard -> shard.kind().equals(kind)).toList();
+            Leaders.balance(ofKind, this::member, node -> node.mayHost(kind) && !isLost(node))
+                    .forEach(shard -> shards.set(shard.id(), shard));
+        }
+        return shards;
+    }
+
+    /** A replica that is moving counts at its destination. */
+    private Hosts hosts(String kind) {
+        Tally others = new Tally();
+        Tally own = new Tally();
+        for (Shard shard : shards) {
+            for (int slot = 0; slot < Shard.SLOTS; slot++) {
+                (shard.kind().equals(kind) ? own : others).add(shard.destination(slot), 1);
+            }
+        }
+        List<Member> able =
+                placement.members().stream().filter(node -> mayTake(node, kind)).toList();
+        Hosts hosts = new Hosts(able, others);
+        able.forEach(node -> hosts.count(node.name(), own.of(node.name())));
+        return hosts;
+    }
+
+    private void consider(Shard shard, Reason reason) {
+        Hosts hosts = requireNonNull(hostsByKind.get(shard.kind()));
+        List<Integer> fullestFirst = new ArrayList<>();
+        for (int slot : shard.succession().reversed()) {
+            if (reasonToLeave(member(shard.node(slot)), shard.kind()) == reason) {
+                fullestFirst.add(slot);
+            }
+        }
+        fullestFirst.sort(Comparator.comparingDouble(slot -> -hosts.fullness(member(shard.node(slot)))));
+        for (int slot : fullestFirst) {
+            if (tryToMove(shard, slot, reason, hosts)) {
+                return;
+            }
+        }
+    }
+
+    private boolean tryToMove(Shard shard, int slot, Reason reason, Hosts hosts) {
+        Member from = member(shard.node(slot));
+        List<Member> peers =
+                shard.peers(slot).mapToObj(peer -> member(shard.node(peer))).toList();
+        if (reason == Reason.BALANCE && !(health.of(from.name()).isAlive() && hosts.mayImproveOn(from, peers))) {
+            return false;
+        }
+        boolean forced = isWrittenOff(from) && moves.arePeersWaitingFor(shard, slot);
+        if (!forced && !mayStartMove(shard, slot, reason)) {
+            return false;
+        }
+        // The best node is waited for if it is busy: the next best would only have to pass the replica on.
+        Member to = hosts.best(peers, node -> !node.equals(from));
+        if (to == null
+                || (reason == Reason.BALANCE && !hosts.improves(from, to, peers))
+                || (!forced && arriving.of(to.name()) >= MAX_MOVES_TO_NODE)) {
+            return false;
+        }
+        hosts.count(shard.destination(slot), -1);
+        hosts.count(to.name(), 1);
+        countMove(shard, -1);
+        Shard next = forced ? force(shard, slot, to) : shard.moving(moveOf(shard, slot, to));
+        countMove(next, 1);
+        shards.set(shard.id(), next);
+        return true;
+    }
+
+    private boolean mayStartMove(Shard shard, int slot, Reason reason) {
+        Shard.Move move = shard.move();
+        if (move != null) {
+            // Its new host was lost after the switch.
+            return reason == Reason.LOST && move.to().equals(shard.node(slot)) && moves.arePeersCurrent(shard, slot);
+        }
+        return underWay < MAX_MOVES
+                && shard.peers(slot).allMatch(peer -> serving.of(shard.node(peer)) < MAX_MOVES_OF_NODES_SHARDS)
+                && moves.arePeersCurrent(shard, slot);
+    }
+
+    /** When a move is redirected, the node that it began at goes on keeping its copy. */
+    private static Shard.Move moveOf(Shard shard, int slot, Member to) {
+        Shard.Move earlier = shard.move();
+        boolean keeps = earlier != null && !earlier.from().equals(to.name());
+        return new Shard.Move(slot, keeps ? requireNonNull(earlier).from() : shard.node(slot), to.name());
+    }
+
+    /** Another slot's move is kept only if it is past its switch, when its old host may have entries that matter. */
+    private static Shard force(Shard shard, int slot, Member to) {
+        Shard.Move move = shard.move();
+        boolean keep =
+                move != null && move.slot() != slot && shard.node(move.slot()).equals(move.to());
+        return shard.seating(slot, to.name()).moving(keep ? move : moveOf(shard.moving(null), slot, to));
+    }
+
+    private void countMove(Shard shard, int change) {
+        Shard.Move move = shard.move();
+        if (move != null && health.of(move.to()).isAlive()) {
+            underWay += change;
+            arriving.add(move.to(), change);
+            shard.peers(move.slot()).forEach(peer -> serving.add(shard.node(peer), change));
+        }
+    }
+
+    private Reason reasonToLeave(Member node, String kind) {
+        if (isLost(node)) {
+            return Reason.LOST;
+        }
+        return node.mayHost(kind) ? Reason.BALANCE : Reason.UNWANTED;
+    }
+
+    private boolean isLost(Member node) {
+        Health.Presence presence = health.of(node.name());
+        return presence == Health.Presence.DEAD || (node.state() == Member.State.REMOVED && !presence.isAlive());
+    }
+
+    /**
+     * A restarted replica can't tell whether its disk is an old copy, and the dead one may hold what it lacks. So only
+     * an operator can give up on the dead one.
+     */
+    private boolean isWrittenOff(Member node) {
+        return node.state() == Member.State.REMOVED && health.of(node.name()) == Health.Presence.DEAD;
+    }
+
+    private boolean mayTake(Member node, String kind) {
+        return node.mayHost(kind) && health.of(node.name()).isAlive();
+    }
+
+    private Member member(String name) {
+        return requireNonNull(placement.member(name));
+    }
+}

@@ -1,0 +1,145 @@
+package pay.tessaly.cluster.plan;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Change;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+
+/** A cluster whose replicas do at once what the placement says. Every step is checked against the rules for moves. */
+final class Model implements Health {
+    private static final int MAX_STEPS = 1000;
+
+    final Map<String, Presence> presence = new HashMap<>();
+
+    /** Their replicas wait for as long as a peer is down. */
+    final Set<String> restarted = new HashSet<>();
+
+    Placement placement;
+    int switches;
+
+    Model(List<Member> members, int shardsOfA, int shardsOfB) {
+        placement = new Founding(
+                        members.size(),
+                        List.of(new Founding.Kind("a", shardsOfA, 1), new Founding.Kind("b", shardsOfB, 1)))
+                .place(1, members);
+    }
+
+    static Member node(int number, String zone, int cores, String... roles) {
+        return new Member("n" + number, "host:" + number, zone, List.of(roles), cores, Member.State.ACTIVE);
+    }
+
+    void put(Member member) {
+        List<Member> members = new ArrayList<>(placement.members());
+        members.removeIf(each -> each.name().equals(member.name()));
+        members.add(member);
+        placement = placement.next(true, members, placement.shards());
+    }
+
+    void settle() {
+        for (int steps = 0; step(); steps++) {
+            assertThat(steps).isLessThan(MAX_STEPS);
+        }
+        assertThat(placement.shards()).allMatch(shard -> shard.move() == null);
+    }
+
+    boolean step() {
+        Placement next = placement.next(true, placement.members(), Planner.plan(placement, this));
+        Change change = Change.read(new Decoder(Change.between(placement, next).toBytes()));
+        change.shards().forEach(shard -> check(placement.shard(shard.id()), shard));
+        placement = change.applyTo(placement);
+        assertThat(placement.toBytes()).isEqualTo(next.toBytes());
+        if (restarted.isEmpty()) {
+            assertThat(count(placement.shards().stream()
+                                    .map(Shard::move)
+                                    .filter(Objects::nonNull)
+                                    .map(Shard.Move::to))
+                            .values())
+                    .allMatch(arriving -> arriving <= Planner.MAX_MOVES_TO_NODE);
+        }
+        return !change.shards().isEmpty();
+    }
+
+    private void check(Shard before, Shard after) {
+        assertThat(after.seats().stream().map(Shard.Seat::node)).doesNotHaveDuplicates();
+        for (int slot = 0; slot < Shard.SLOTS; slot++) {
+            if (!before.seats().get(slot).equals(after.seats().get(slot))) {
+                switches++;
+                assertThat(after.seats().get(slot).epoch())
+                        .isEqualTo(before.seats().get(slot).epoch() + 1);
+                assertThat(before.peers(slot).mapToObj(before::node)).allMatch(peer -> of(peer).isAlive());
+                if (of(before.node(slot)).isAlive()) {
+                    assertThat(before.isMovingTo(after.node(slot)))
+                            .as("copied first")
+                            .isTrue();
+                    assertThat(after.involves(before.node(slot)))
+                            .as("keeps its data")
+                            .isTrue();
+                    assertThat(before.preferred()).isNotEqualTo(slot);
+                }
+            }
+        }
+    }
+
+    Map<String, Long> replicas(String kind) {
+        return count(placement.shards(kind).stream()
+                .flatMap(shard -> shard.seats().stream())
+                .map(Shard.Seat::node));
+    }
+
+    Map<String, Long> leaders(String kind) {
+        return count(placement.shards(kind).stream().map(shard -> shard.node(shard.preferred())));
+    }
+
+    long zones(Shard shard) {
+        return shard.seats().stream()
+                .map(seat -> requireNonNull(placement.member(seat.node())).zone())
+                .distinct()
+                .count();
+    }
+
+    private static Map<String, Long> count(Stream<String> names) {
+        return names.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    @Override
+    public Presence of(String node) {
+        return presence.getOrDefault(node, Presence.STEADY);
+    }
+
+    @Override
+    public @Nullable ReplicaStatus replica(String node, int id) {
+        Shard shard = placement.shard(id);
+        int slot = shard.slotOf(node);
+        if (!of(node).isAlive() || !shard.involves(node)) {
+            return null;
+        }
+        if (slot == Shard.NO_SLOT) {
+            return new ReplicaStatus(
+                    id, shard.isMovingTo(node) ? ReplicaStatus.State.COPIED : ReplicaStatus.State.RETIRED, 0, false);
+        }
+        boolean waits = restarted.contains(node)
+                && shard.peers(slot).anyMatch(peer -> !of(shard.node(peer)).isAlive());
+        return new ReplicaStatus(
+                id,
+                waits ? ReplicaStatus.State.WAITING_FOR_PEERS : ReplicaStatus.State.CURRENT,
+                shard.seats().get(slot).epoch(),
+                slot == shard.preferred());
+    }
+}

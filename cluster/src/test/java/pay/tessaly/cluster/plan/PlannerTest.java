@@ -1,0 +1,119 @@
+package pay.tessaly.cluster.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.placement.Member;
+
+class PlannerTest {
+    private static List<Member> nodes(int from, int to, int zones) {
+        return IntStream.range(from, to)
+                .mapToObj(node -> Model.node(node, "z" + node % zones, 4, "a", "b"))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 7, 12, 24, 100, 1000})
+    void aNewClusterIsEvenAndNeedsNoMove(int size) {
+        Model model = new Model(nodes(0, size, size < 12 ? 1 : size < 100 ? 3 : 10), 2 * size, 48);
+
+        assertThat(Planner.plan(model.placement, model)).isEqualTo(model.placement.shards());
+        assertThat(model.replicas("a").values()).hasSize(size).containsOnly(6L);
+        assertThat(model.leaders("a").values()).hasSize(size).containsOnly(2L);
+    }
+
+    @Test
+    void growingMovesOnlyTheNewNodesShare() {
+        Model model = new Model(nodes(0, 3, 1), 12, 12);
+        nodes(3, 6, 1).forEach(model::put);
+        model.settle();
+
+        assertThat(model.replicas("a").values()).hasSize(6).containsOnly(6L);
+        assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
+        assertThat(model.leaders("b").values()).hasSize(6).containsOnly(2L);
+        assertThat(model.switches).isEqualTo(36);
+    }
+
+    @Test
+    void sharesFollowCores() {
+        Model model = new Model(nodes(0, 6, 1), 32, 1);
+        model.put(Model.node(6, "z0", 8, "a"));
+        model.settle();
+
+        assertThat(model.replicas("a")).containsEntry("n6", 24L).containsEntry("n0", 12L);
+        assertThat(model.leaders("a")).containsEntry("n6", 8L).containsEntry("n0", 4L);
+        assertThat(model.replicas("b")).doesNotContainKey("n6");
+    }
+
+    @Test
+    void aThirdZoneGetsAReplicaOfEveryShard() {
+        Model model = new Model(nodes(0, 6, 2), 12, 12);
+        model.put(Model.node(6, "new", 4, "a", "b"));
+        model.settle();
+
+        assertThat(model.placement.shards()).allMatch(shard -> model.zones(shard) == 3);
+    }
+
+    @Test
+    void drainingTakesTheDirectoryToo() {
+        Model model = new Model(nodes(0, 6, 3), 12, 12);
+        nodes(0, 3, 3).forEach(node -> model.put(node.with(Member.State.DRAINING)));
+        model.settle();
+
+        assertThat(model.placement.shards())
+                .noneMatch(shard -> shard.involves("n0") || shard.involves("n1") || shard.involves("n2"));
+    }
+
+    @Test
+    void aSilentNodeIsWaitedForAndADeadOneIsReplaced() {
+        Model model = new Model(nodes(0, 5, 1), 10, 10);
+        model.presence.put("n1", Health.Presence.SILENT);
+        model.settle();
+        assertThat(model.switches).isZero();
+
+        model.presence.put("n1", Health.Presence.DEAD);
+        model.settle();
+        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void aMoveOutlivesItsTargetAtAnyStep(int steps) {
+        Model model = new Model(nodes(0, 5, 1), 10, 10);
+        model.put(Model.node(0, "z0", 4, "a", "b").with(Member.State.DRAINING));
+        IntStream.range(0, steps).forEach(_ -> model.step());
+        model.presence.put("n4", Health.Presence.DEAD);
+        model.settle();
+
+        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n0") || shard.involves("n4"));
+    }
+
+    @Test
+    void onlyAnOperatorGivesUpOnADeadPeerOfARestartedReplica() {
+        Model model = new Model(nodes(0, 3, 1), 3, 3);
+        model.presence.put("n0", Health.Presence.DEAD);
+        model.restarted.add("n1");
+        nodes(3, 4, 1).forEach(model::put);
+        model.settle();
+        assertThat(model.switches).isZero();
+
+        model.put(Model.node(0, "z0", 4, "a", "b").with(Member.State.REMOVED));
+        model.settle();
+        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n0"));
+    }
+
+    @Test
+    void aThousandNodesRebuildALostZone() {
+        Model model = new Model(nodes(0, 1000, 10), 2048, 48);
+        IntStream.range(0, 100).forEach(node -> model.presence.put("n" + node * 10, Health.Presence.DEAD));
+        model.settle();
+
+        assertThat(model.replicas("a").values()).hasSize(900).containsOnly(6L, 7L);
+        assertThat(model.leaders("a").values()).containsOnly(2L, 3L);
+        assertThat(model.placement.shards()).allMatch(shard -> model.zones(shard) == 3);
+    }
+}
