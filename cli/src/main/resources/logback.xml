@@ -7,6 +7,9 @@
   <logger name="io.microraft" level="ERROR"/>
   <!-- It reports each refusal by a follower that was moved or wiped, which then copies the state as it should. -->
   <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
+  <!-- These two report as errors what is routine here: a follower that lost its disk, and a finished handover. -->
+  <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
+  <logger name="io.microraft.impl.task.TransferLeadershipTask" level="OFF"/>
   <!-- The load generator has many clients a node, and each would report the same outage. -->
   <logger name="pay.tessaly.http.HttpClient" level="${tpay.client.log.level:-INHERITED}"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">

@@ -158,7 +158,9 @@ public final class Node {
     /** Why this node shouldn't be sent requests, or empty if it should. */
     public String whyNotReady() {
         if (!isFounded()) {
-            return "the cluster hasn't been founded yet; run init";
+            return view.hasPlacement()
+                    ? "the cluster is being founded"
+                    : "this node has joined no cluster yet; a new one needs init";
         }
         if (shared.leaving().get()) {
             return "the node is shutting down";

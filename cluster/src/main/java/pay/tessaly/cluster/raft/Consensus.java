@@ -92,6 +92,7 @@ public final class Consensus {
     private final long[] heardMs = new long[Shard.SLOTS];
     private int lastLeader = Shard.NO_SLOT;
     private long leaderSeenMs;
+    private boolean hadLeader;
     private long appendedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
 
@@ -240,7 +241,11 @@ public final class Consensus {
             lastLeader = leader();
             appendedMs = loop.nowMs();
         }
-        leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
+        // A candidate that can't win raises the term again and again. That mustn't put off the turns of those that can.
+        if (hadLeader) {
+            leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
+        }
+        hadLeader = leader() != Shard.NO_SLOT;
         owner.leaderChanged();
     }
 
