@@ -5,8 +5,6 @@
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
-  <!-- It reports each refusal by a follower that was moved or wiped, which then copies the state as it should. -->
-  <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
   <!-- These two report as errors what is routine here: a follower that lost its disk, and a finished handover. -->
   <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
   <logger name="io.microraft.impl.task.TransferLeadershipTask" level="OFF"/>
