@@ -17,6 +17,7 @@
     <module>server</module>
     <module>gateway</module>
     <module>load</module>
+    <module>simulation</module>
     <module>cli</module>
   </modules>
 

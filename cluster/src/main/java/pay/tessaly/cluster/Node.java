@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
@@ -22,6 +23,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.Replicas;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.route.Mail;
@@ -204,6 +206,11 @@ public final class Node {
     public boolean leave() {
         shared.leaving().set(true);
         return view.replicas().values().stream().noneMatch(ReplicaStatus::leading);
+    }
+
+    /** Null if this node has no loaded replica of the shard. The replica's lane must not run meanwhile. */
+    public @Nullable Inspection inspect(int shard) {
+        return replicas.get(laneOfShard.getOrDefault(shard, 0)).inspect(shard);
     }
 
     public Member self() {

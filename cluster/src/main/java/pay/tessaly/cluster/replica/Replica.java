@@ -191,6 +191,18 @@ final class Replica {
         lane.view().replicas().remove(id);
     }
 
+    @Nullable
+    Inspection inspect() {
+        return service == null
+                ? null
+                : new Inspection(
+                        store.log().term(),
+                        voter != null && voter.isLeader(),
+                        store.log().applied(),
+                        service,
+                        store.archive());
+    }
+
     void publish() {
         if (!deleted) {
             lane.view()

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.CorruptException;
@@ -80,6 +81,11 @@ public final class Replicas {
         } else {
             reply.accept(Replica.notHere(letter, Shard.NO_SLOT));
         }
+    }
+
+    public @Nullable Inspection inspect(int shard) {
+        Replica replica = byShard.get(shard);
+        return replica == null ? null : replica.inspect();
     }
 
     private void with(int shard, Consumer<Replica> action) {

@@ -1,0 +1,51 @@
+package pay.tessaly.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.simulation.check.Fence;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.payments.Payments;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Every suite. To add one, write a {@link Scenario} and list it here, as a rule on top of {@link #standard}. */
+public final class Suites {
+    /** @param quickSeeds how many seeds every build runs */
+    public record Listed(Suite suite, int quickSeeds) {}
+
+    public static final List<Listed> ALL = List.of(
+            new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
+            new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 3, new Faults(world))), 2));
+
+    private Suites() {}
+
+    public static Suite named(String name) {
+        return ALL.stream()
+                .map(Listed::suite)
+                .filter(suite -> suite.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the suites are "
+                        + ALL.stream().map(listed -> listed.suite.name()).toList()));
+    }
+
+    /** Light payment traffic under every kind of fault, with every check, and these scenarios too. */
+    public static List<Scenario> standard(World world, Scenario... more) {
+        List<Scenario> parts = payments(world, world.time().between(100, 600), new Faults(world));
+        parts.addAll(List.of(more));
+        return parts;
+    }
+
+    /** Payment traffic with every check, and no faults but those of these scenarios. */
+    public static List<Scenario> payments(World world, long meanGapMs, Scenario... more) {
+        List<Scenario> parts = new ArrayList<>(List.of(more));
+        parts.addAll(List.of(new Payments(world, meanGapMs), new Fence(world), new ReplicasAgree(world)));
+        return parts;
+    }
+
+    /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */
+    private static Shape busyShape(Timeline time) {
+        return Shape.small(time).withShards(1, 1).withLogSegmentBytes(50_000).withFaultyMs(30_000);
+    }
+}

@@ -1,0 +1,2 @@
+/** What goes wrong during a run. */
+package pay.tessaly.simulation.fault;

@@ -1,0 +1,93 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls the API, at a machine drawn at random unless one is named. */
+public final class Client {
+    static final String ADMIN_KEY = "admin-key";
+
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final Headers HEADERS =
+            Headers.of("authorization", "Bearer " + ADMIN_KEY, "content-type", "application/json");
+
+    /** Room for {@code ?wait=} of a few seconds. */
+    private static final long TIMEOUT_MS = 10_000;
+
+    private static final long PATIENCE_MS = 60_000;
+
+    private final World world;
+    private final Timeline time;
+
+    Client(World world) {
+        this.world = world;
+        time = world.time();
+    }
+
+    public void call(String method, String target, String json, Consumer<Reply> then) {
+        call(world.anyMachine(), method, target, json, then);
+    }
+
+    public void call(Machine machine, String method, String target, String json, Consumer<Reply> then) {
+        Request request = new Request(method, target, HEADERS, json.getBytes(UTF_8));
+        long sentUs = time.nowUs();
+        time.trace(() -> "a client calls " + machine + ": " + describe(request));
+        world.exchange(machine::handle, request, TIMEOUT_MS, response -> {
+            time.witness(Arrays.hashCode(response.body()));
+            boolean isJson =
+                    String.valueOf(response.headers().get("content-type")).contains("json");
+            JsonNode body = isJson ? JSON.readTree(response.body()) : JSON.stringNode(response.bodyText());
+            Reply reply = new Reply(request, response.status(), body, sentUs, time.nowUs());
+            time.trace(() -> machine + " answers " + reply);
+            Violation.unless(
+                    !reply.isRefusal()
+                            || (body.path("retriable").asBoolean(false)
+                                    && response.headers().get("retry-after") != null),
+                    "a refusal doesn't say that it is retriable: %s",
+                    reply);
+            then.accept(reply);
+        });
+    }
+
+    /** Sends the call again until its answer is definite. */
+    public void insist(String method, String target, String json, Consumer<Reply> then) {
+        call(method, target, json, reply -> {
+            if (reply.isRetriable()) {
+                time.afterMs(time.between(100, 1500), () -> insist(method, target, json, then));
+            } else {
+                then.accept(reply);
+            }
+        });
+    }
+
+    /** Like {@link #insist}, but lets time pass until the answer is there. It is not for use inside an event. */
+    public Reply await(String method, String target, String json) {
+        List<Reply> replies = new ArrayList<>();
+        insist(method, target, json, replies::add);
+        Violation.unless(
+                time.passUntil(() -> !replies.isEmpty(), PATIENCE_MS),
+                "%s %s got no answer in a minute",
+                method,
+                target);
+        return replies.getFirst();
+    }
+
+    /** Awaits a read that must succeed. */
+    public JsonNode get(String target) {
+        Reply reply = await("GET", target, "");
+        Violation.unless(reply.isSuccess(), "a read failed: %s", reply);
+        return reply.body();
+    }
+
+    static String describe(Request request) {
+        return request.method() + ' ' + request.target() + ' ' + new String(request.body(), UTF_8);
+    }
+}

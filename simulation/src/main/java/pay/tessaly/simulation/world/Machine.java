@@ -1,0 +1,219 @@
+package pay.tessaly.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.server.Server;
+import pay.tessaly.server.ServerConfig;
+import pay.tessaly.server.gateway.WebhookSecret;
+
+/** A computer that runs one real {@link Server}. */
+public final class Machine {
+    /** How far its steady clock may run fast or slow. */
+    private static final int MAX_DRIFT_PER_MILLION = 1000;
+
+    private final World world;
+    private final Timeline time;
+    private final Member member;
+    private final int driftPerMillion;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private MemoryDisk disk;
+    private NodeProcess process;
+    private @Nullable Server server;
+    private long wallErrorMs;
+    private boolean acceptDataLoss;
+    private boolean retired;
+
+    Machine(World world, Member member) {
+        this.world = world;
+        this.member = member;
+        time = world.time();
+        disk = new MemoryDisk(time);
+        driftPerMillion = time.random().nextInt(-MAX_DRIFT_PER_MILLION, MAX_DRIFT_PER_MILLION);
+        process = new NodeProcess(time, name());
+        process.die();
+    }
+
+    public String name() {
+        return member.name();
+    }
+
+    String address() {
+        return member.address();
+    }
+
+    public MemoryDisk disk() {
+        return disk;
+    }
+
+    public boolean isUp() {
+        return !process.isDead();
+    }
+
+    /** The node of a machine that is up. */
+    public Node node() {
+        return requireNonNull(server).node();
+    }
+
+    /** Does nothing if it is up or retired. */
+    public void start() {
+        if (isUp() || retired) {
+            return;
+        }
+        time.trace(() -> name() + " starts");
+        NodeProcess started = new NodeProcess(time, name());
+        process = started;
+        disk.mount(started);
+        long originMs = time.random().nextLong(-1L << 40, 1L << 40);
+        loops.clear();
+        for (int lane = 0; lane < member.cores(); lane++) {
+            loops.add(new SimulatedLoop(started.newStrand(false), originMs));
+        }
+        Host host = new Host(
+                List.<Loop>copyOf(loops),
+                (_, address, packet) -> world.wires().send(this, world.machineAt(address), packet),
+                disk,
+                started.newStrand(true),
+                () -> started.newStrand(true));
+        started.run(() -> {
+            server = new Server(config(), host, lane -> List.of(world.gateway().endpoint(this, loops.get(lane))));
+            server.node().start();
+        });
+    }
+
+    private ServerConfig config() {
+        return new ServerConfig(
+                new NodeConfig(
+                        member, world.seeds(), acceptDataLoss, world.shape().logSegmentBytes()),
+                Client.ADMIN_KEY,
+                CardGateway.KEY,
+                new WebhookSecret(CardGateway.WEBHOOK_SECRET),
+                world.shape().keyTtlMs());
+    }
+
+    /** Ends the process. What it wrote stays in the page cache. */
+    public void kill() {
+        process.die();
+    }
+
+    public void cutPower() {
+        kill();
+        disk.losePower();
+    }
+
+    /** Switches it off for good, as after a drain. */
+    public void retire() {
+        retired = true;
+        kill();
+    }
+
+    public boolean isRetired() {
+        return retired;
+    }
+
+    public void replaceDisk(MemoryDisk other) {
+        kill();
+        disk = other;
+    }
+
+    public void wipe() {
+        replaceDisk(new MemoryDisk(time));
+    }
+
+    /** Returns what lets the process go on. */
+    public Runnable freeze() {
+        return process.freeze();
+    }
+
+    /** Stops some lanes while the other threads run. */
+    public Runnable stallLanes() {
+        return process.stall(false);
+    }
+
+    /** Makes some writers wait, as a slow or full disk does. */
+    public Runnable stallDisk() {
+        return process.stall(true);
+    }
+
+    public boolean isDiskIdle() {
+        return process.isDiskIdle();
+    }
+
+    public void setWallErrorMs(long errorMs) {
+        wallErrorMs = errorMs;
+    }
+
+    /** For its next starts. */
+    public void acceptDataLoss(boolean accepts) {
+        acceptDataLoss = accepts;
+    }
+
+    void receive(Machine from, byte[] packet) {
+        if (isUp()) {
+            Node node = node();
+            time.any(loops).strand.enter(() -> node.receive(from.address(), packet));
+        }
+    }
+
+    void handle(Request request, Consumer<Response> respond) {
+        if (isUp()) {
+            int lane = time.random().nextInt(loops.size());
+            Handler handler = requireNonNull(server).handler(lane);
+            loops.get(lane).execute(() -> handler.handle(request, respond));
+        } else {
+            respond.accept(Response.NO_ANSWER);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    private final class SimulatedLoop implements Loop {
+        private final NodeProcess.Strand strand;
+        private final long originMs;
+
+        SimulatedLoop(NodeProcess.Strand strand, long originMs) {
+            this.strand = strand;
+            this.originMs = originMs;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            strand.execute(task);
+        }
+
+        @Override
+        public long nowMs() {
+            return originMs + (time.nowUs() + time.nowUs() * driftPerMillion / 1_000_000) / 1000;
+        }
+
+        @Override
+        public long wallMs() {
+            return Timeline.EPOCH_MS + time.nowMs() + wallErrorMs;
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {
+            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> strand.enter(task));
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return time.random();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package pay.tessaly.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Disk;
+
+/** A data folder that keeps no more than {@link Disk} promises. */
+public final class MemoryDisk implements Disk {
+    static final class FailedSync extends UncheckedIOException {
+        FailedSync() {
+            super(new IOException("Input/output error"));
+        }
+    }
+
+    private static final long ROOMY_BYTES = 1L << 40;
+
+    private final Timeline time;
+    private final long syncUs;
+    private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
+    private final NavigableMap<String, MemoryIndex> indexes = new TreeMap<>();
+    private @Nullable NodeProcess user;
+    private int stepsToPowerCut;
+    private boolean failsNextSync;
+    private boolean nearlyFull;
+
+    MemoryDisk(Timeline time) {
+        this.time = time;
+        syncUs = time.between(100, 4000);
+    }
+
+    void mount(NodeProcess process) {
+        user = process;
+        indexes.replaceAll((_, index) -> index.remains(time));
+    }
+
+    void losePower() {
+        files.values().forEach(file -> file.losePower(time));
+    }
+
+    /** The power fails in the middle of a later write, sync or deletion. 0 calls it off. */
+    public void cutPowerAtStep(int steps) {
+        stepsToPowerCut = steps;
+    }
+
+    public void failNextSync(boolean fails) {
+        failsNextSync = fails;
+    }
+
+    public void setNearlyFull(boolean full) {
+        nearlyFull = full;
+    }
+
+    /** Damages one file or index, and returns its name. The few large files are as likely as the many log segments. */
+    public String flipBit() {
+        String ending = time.any(List.of("", "history", "checkpoint", "index"));
+        List<String> names = Stream.concat(files.keySet().stream(), indexes.keySet().stream())
+                .filter(name -> name.endsWith(ending))
+                .toList();
+        String name = names.isEmpty() ? "nothing" : time.any(names);
+        Optional.ofNullable(files.get(name)).ifPresent(file -> file.flipBit(time));
+        Optional.ofNullable(indexes.get(name)).ifPresent(MemoryIndex::damage);
+        return name;
+    }
+
+    /** Whether it still holds something that {@link #flipBit} damaged. */
+    public boolean isDamaged() {
+        return files.values().stream().anyMatch(MemoryFile::isDamaged)
+                || indexes.values().stream().anyMatch(MemoryIndex::isDamaged);
+    }
+
+    /** A snapshot of the volume. */
+    public MemoryDisk copy() {
+        MemoryDisk copy = new MemoryDisk(time);
+        files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        indexes.forEach((name, index) -> copy.indexes.put(name, index.remains(time)));
+        return copy;
+    }
+
+    private void step() {
+        if (stepsToPowerCut > 0 && --stepsToPowerCut == 0) {
+            time.count("power cuts inside a disk operation", 1);
+            requireNonNull(user).die();
+            losePower();
+            throw new NodeProcess.Death();
+        }
+    }
+
+    private void waitForDevice() {
+        step();
+        requireNonNull(user).block(time.random().nextLong(syncUs / 2, 2 * syncUs));
+    }
+
+    @Override
+    public File open(String name) {
+        step();
+        return new OpenFile(files.computeIfAbsent(name, _ -> new MemoryFile()));
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        MemoryFile file = files.get(name);
+        return file == null ? null : file.read(0, file.size());
+    }
+
+    @Override
+    public void replace(String name, byte[] content) {
+        waitForDevice();
+        MemoryFile file = new MemoryFile();
+        file.write(0, content, content.length);
+        file.sync();
+        files.put(name, file);
+        waitForDevice();
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        return Stream.concat(inside(files, folder), inside(indexes, folder))
+                .map(name -> name.substring(folder.length() + 1))
+                .map(name -> name.indexOf('/') < 0 ? name : name.substring(0, name.indexOf('/')))
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<String> inside(NavigableMap<String, ?> entries, String folder) {
+        return entries.subMap(folder + '/', folder + '0').keySet().stream();
+    }
+
+    @Override
+    public void delete(String name) {
+        list(name).forEach(child -> delete(name + '/' + child));
+        step();
+        files.remove(name);
+        indexes.remove(name);
+    }
+
+    @Override
+    public Index openIndex(String folder) {
+        return indexes.computeIfAbsent(folder, _ -> new MemoryIndex());
+    }
+
+    @Override
+    public long freeBytes() {
+        return nearlyFull ? 1 << 24 : ROOMY_BYTES;
+    }
+
+    private final class OpenFile implements File {
+        private final MemoryFile file;
+
+        OpenFile(MemoryFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long size() {
+            return file.size();
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            return file.read(position, length);
+        }
+
+        @Override
+        public void write(long position, byte[] bytes, int length) {
+            file.write(position, bytes, length);
+            step();
+        }
+
+        @Override
+        public void truncate(long size) {
+            file.truncate(size);
+            step();
+        }
+
+        @Override
+        public void sync() {
+            waitForDevice();
+            if (failsNextSync) {
+                failsNextSync = false;
+                time.count("failed syncs", 1);
+                file.losePower(time);
+                throw new FailedSync();
+            }
+            file.sync();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,113 @@
+package pay.tessaly.simulation.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A file's content as readers see it, and as it would be found after a power cut. */
+final class MemoryFile {
+    private static final int SECTOR_BYTES = 64;
+
+    /** With no bytes, it is a truncation. */
+    private record Change(int position, byte @Nullable [] bytes) {}
+
+    private static final class Content {
+        byte[] bytes = {};
+        int size;
+
+        void apply(Change change) {
+            if (change.bytes == null) {
+                Arrays.fill(bytes, Math.min(size, change.position), size, (byte) 0);
+                size = Math.min(size, change.position);
+                return;
+            }
+            size = Math.max(size, change.position + change.bytes.length);
+            if (size > bytes.length) {
+                bytes = Arrays.copyOf(bytes, 2 * size);
+            }
+            System.arraycopy(change.bytes, 0, bytes, change.position, change.bytes.length);
+        }
+
+        Content copy() {
+            Content copy = new Content();
+            copy.bytes = Arrays.copyOf(bytes, size);
+            copy.size = size;
+            return copy;
+        }
+    }
+
+    private final List<Change> unsynced = new ArrayList<>();
+    private Content live = new Content();
+    private Content durable = new Content();
+    private int firstFlipped = Integer.MAX_VALUE;
+
+    int size() {
+        return live.size;
+    }
+
+    byte[] read(long position, int length) {
+        return Arrays.copyOfRange(
+                live.bytes, (int) Math.min(position, live.size), (int) Math.min(position + length, live.size));
+    }
+
+    void write(long position, byte[] bytes, int length) {
+        change(new Change((int) position, Arrays.copyOf(bytes, length)));
+    }
+
+    void truncate(long size) {
+        change(new Change((int) size, null));
+    }
+
+    private void change(Change change) {
+        live.apply(change);
+        unsynced.add(change);
+    }
+
+    void sync() {
+        unsynced.forEach(durable::apply);
+        unsynced.clear();
+    }
+
+    /** Each change that wasn't synced is lost, kept, or kept in some of its sectors only. */
+    void losePower(Timeline time) {
+        double keptShare = time.any(List.of(0.0, 0.0, 0.5, 0.9, 1.0));
+        for (Change change : unsynced) {
+            if (change.bytes == null && time.chance(keptShare)) {
+                durable.apply(change);
+            }
+            for (int from = 0; change.bytes != null && from < change.bytes.length; from += SECTOR_BYTES) {
+                if (time.chance(keptShare)) {
+                    int to = Math.min(change.bytes.length, from + SECTOR_BYTES);
+                    durable.apply(new Change(change.position + from, Arrays.copyOfRange(change.bytes, from, to)));
+                }
+            }
+        }
+        unsynced.clear();
+        live = durable.copy();
+    }
+
+    void flipBit(Timeline time) {
+        int stored = Math.min(live.size, durable.size);
+        if (stored > 0) {
+            int position = time.random().nextInt(stored);
+            byte bit = (byte) (1 << time.random().nextInt(Byte.SIZE));
+            live.bytes[position] ^= bit;
+            durable.bytes[position] ^= bit;
+            firstFlipped = Math.min(firstFlipped, position);
+        }
+    }
+
+    boolean isDamaged() {
+        return firstFlipped < durable.size;
+    }
+
+    /** What is durable now. */
+    MemoryFile copy() {
+        MemoryFile copy = new MemoryFile();
+        copy.live = durable.copy();
+        copy.durable = durable.copy();
+        copy.firstFlipped = firstFlipped;
+        return copy;
+    }
+}

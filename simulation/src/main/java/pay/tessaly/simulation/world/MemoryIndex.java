@@ -1,0 +1,57 @@
+package pay.tessaly.simulation.world;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+
+/** An index that, like the real one, has no log: any crash may undo its latest additions. */
+final class MemoryIndex implements Disk.Index {
+    private record Addition(Map<String, Long> positions, long coveredUpTo) {}
+
+    private final List<Addition> additions = new ArrayList<>();
+    private final Map<String, Long> positions = new HashMap<>();
+    private boolean damaged;
+
+    @Override
+    public long find(String key) {
+        if (damaged && key.hashCode() % 3 == 0) {
+            throw new CorruptException("a block of the index fails its checksum");
+        }
+        return positions.getOrDefault(key, MISSING);
+    }
+
+    @Override
+    public void add(Map<String, Long> added, long coveredUpTo) {
+        additions.add(new Addition(added, coveredUpTo));
+        positions.putAll(added);
+    }
+
+    @Override
+    public long coveredUpTo() {
+        return additions.isEmpty() ? 0 : additions.getLast().coveredUpTo;
+    }
+
+    @Override
+    public void close() {}
+
+    void damage() {
+        damaged = true;
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    /** What a crash might leave of it. */
+    MemoryIndex remains(Timeline time) {
+        MemoryIndex remains = new MemoryIndex();
+        remains.damaged = damaged;
+        additions
+                .subList(0, time.random().nextInt(additions.size() + 1))
+                .forEach(addition -> remains.add(addition.positions, addition.coveredUpTo));
+        return remains;
+    }
+}

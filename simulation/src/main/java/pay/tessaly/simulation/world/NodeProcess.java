@@ -1,0 +1,155 @@
+package pay.tessaly.simulation.world;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node's process: its threads, until it dies. */
+final class NodeProcess {
+    /** Unwinds a thread whose process has died under it. */
+    static final class Death extends RuntimeException {
+        Death() {
+            super(null, null, false, false);
+        }
+    }
+
+    private static final int TASKS_PER_TURN = 32;
+
+    /** A blocked thread keeps its frames on the one real stack. */
+    private static final int MAX_BLOCKED_THREADS = 6;
+
+    private final Timeline time;
+    private final String name;
+    private final List<Strand> strands = new ArrayList<>();
+    private @Nullable Strand running;
+    private boolean dead;
+    private int frozen;
+
+    NodeProcess(Timeline time, String name) {
+        this.time = time;
+        this.name = name;
+    }
+
+    Strand newStrand(boolean mayBlock) {
+        strands.add(new Strand(mayBlock));
+        return strands.getLast();
+    }
+
+    void die() {
+        dead = true;
+    }
+
+    boolean isDead() {
+        return dead;
+    }
+
+    /** Stops all threads, and returns what lets them go on. */
+    Runnable freeze() {
+        frozen++;
+        return () -> {
+            frozen--;
+            strands.forEach(Strand::wake);
+        };
+    }
+
+    /** Stops some of the threads of one kind. */
+    Runnable stall(boolean thoseThatBlock) {
+        List<Strand> stalled = strands.stream()
+                .filter(strand -> strand.mayBlock == thoseThatBlock && time.chance(0.7))
+                .toList();
+        stalled.forEach(strand -> strand.stalls++);
+        return () -> stalled.forEach(strand -> {
+            strand.stalls--;
+            strand.wake();
+        });
+    }
+
+    boolean isDiskIdle() {
+        return strands.stream().noneMatch(strand -> strand.mayBlock && (strand.due || !strand.tasks.isEmpty()));
+    }
+
+    /** Called inside a disk operation: the rest of the world goes on meanwhile. */
+    void block(long durationUs) {
+        Strand blocked = running;
+        if (blocked != null && blocked.mayBlock && time.blockedThreads < MAX_BLOCKED_THREADS) {
+            time.blockedThreads++;
+            running = null;
+            time.passUs(durationUs);
+            running = blocked;
+            time.blockedThreads--;
+            time.actor = name;
+        }
+        if (dead) {
+            throw new Death();
+        }
+    }
+
+    void run(Runnable task) {
+        time.actor = name;
+        try {
+            task.run();
+        } catch (Death _) {
+            dead = true;
+        } catch (MemoryDisk.FailedSync _) {
+            // As on a real host, an exception that escapes a task stops the node.
+            dead = true;
+        } catch (RuntimeException | AssertionError bug) {
+            time.fail(name + " stopped itself: " + bug, bug);
+        }
+    }
+
+    /** One thread. */
+    final class Strand implements Executor {
+        private final boolean mayBlock;
+        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        private final Runnable turn = this::turn;
+        private boolean due;
+        private int stalls;
+
+        private Strand(boolean mayBlock) {
+            this.mayBlock = mayBlock;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            if (!dead) {
+                tasks.add(task);
+                wake();
+            }
+        }
+
+        /** Like {@link #execute}, from an event that may run the thread there and then. */
+        void enter(Runnable task) {
+            if (!dead) {
+                tasks.add(task);
+                if (!due) {
+                    turn();
+                }
+            }
+        }
+
+        private void wake() {
+            if (!due && !tasks.isEmpty() && mayRun()) {
+                due = true;
+                time.afterUs(time.random().nextLong(10, 200), turn);
+            }
+        }
+
+        private void turn() {
+            due = true;
+            for (int left = mayBlock ? 1 : TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && mayRun(); left--) {
+                running = this;
+                run(tasks.remove());
+                running = null;
+            }
+            due = false;
+            wake();
+        }
+
+        private boolean mayRun() {
+            return !dead && frozen == 0 && stalls == 0;
+        }
+    }
+}

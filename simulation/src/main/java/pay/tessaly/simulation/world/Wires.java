@@ -1,0 +1,77 @@
+package pay.tessaly.simulation.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The network between nodes. */
+public final class Wires {
+    /**
+     * Something wrong with the packets from some machines to some others.
+     *
+     * @param delayMs a packet that isn't lost takes up to this much longer
+     * @param holds packets wait until the trouble ends, as TCP makes them do
+     */
+    public record Trouble(Set<Machine> from, Set<Machine> to, double lossShare, long delayMs, boolean holds) {}
+
+    private record Active(Trouble trouble, List<Runnable> held) {}
+
+    private final Timeline time;
+    private final long latencyUs;
+    private final List<Active> troubles = new ArrayList<>();
+    private long quietAtUs;
+
+    Wires(Timeline time) {
+        this.time = time;
+        latencyUs = time.between(100, 5000);
+    }
+
+    /** Returns what ends the trouble. */
+    public Runnable add(Trouble trouble) {
+        Active active = new Active(trouble, new ArrayList<>());
+        troubles.add(active);
+        return () -> {
+            troubles.removeIf(each -> each == active);
+            active.held.forEach(arrival -> arriveLate(100, arrival));
+        };
+    }
+
+    /** Whether every packet that was held up has arrived. */
+    public boolean isQuiet() {
+        return troubles.isEmpty() && time.nowUs() > quietAtUs;
+    }
+
+    void send(Machine from, Machine to, byte[] packet) {
+        time.witness(Arrays.hashCode(packet));
+        Runnable arrival = () -> to.receive(from, packet);
+        long delayMs = 0;
+        for (Active active : troubles) {
+            Trouble trouble = active.trouble;
+            if (trouble.from.contains(from) && trouble.to.contains(to)) {
+                if (time.chance(trouble.lossShare)) {
+                    return;
+                } else if (trouble.holds) {
+                    active.held.add(arrival);
+                    return;
+                }
+                delayMs += trouble.delayMs;
+            }
+        }
+        if (delayMs > 0) {
+            arriveLate(delayMs, arrival);
+        } else {
+            time.afterUs(latencyUs(), arrival);
+        }
+    }
+
+    long latencyUs() {
+        return time.random().nextLong(latencyUs / 2, 2 * latencyUs);
+    }
+
+    private void arriveLate(long mostMs, Runnable arrival) {
+        long delayUs = latencyUs() + time.between(1000, mostMs * 1000);
+        quietAtUs = Math.max(quietAtUs, time.nowUs() + delayUs);
+        time.afterUs(delayUs, arrival);
+    }
+}

@@ -1,0 +1,166 @@
+package pay.tessaly.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.server.shard.Kinds;
+
+/** Everything that one run has. */
+public final class World {
+    private static final int SEEDS = 3;
+    private static final long FOUNDING_MS = 60_000;
+
+    private final Timeline time;
+    private final Shape shape;
+    private final Wires wires;
+    private final CardGateway gateway;
+    private final Client client;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private boolean healed;
+
+    public World(Timeline time, Shape shape) {
+        this.time = time;
+        this.shape = shape;
+        wires = new Wires(time);
+        gateway = new CardGateway(this);
+        client = new Client(this);
+    }
+
+    /** Starts the first machines, runs {@code init}, and waits until all are ready. */
+    public void found() {
+        IntStream.range(0, shape.nodes()).forEach(_ -> addMachine());
+        machines.forEach(Machine::start);
+        String founding = "{\"nodes\": " + shape.nodes()
+                + (shape.checkoutShards() == 0 ? "" : ", \"checkout_shards\": " + shape.checkoutShards())
+                + (shape.ledgerShards() == 0 ? "" : ", \"ledger_shards\": " + shape.ledgerShards())
+                + '}';
+        time.passMs(50);
+        Reply reply = client.await("POST", "/v1/cluster/init", founding);
+        Violation.unless(reply.isSuccess(), "init failed: %s", reply);
+        Violation.unless(time.passUntil(this::isReady, FOUNDING_MS), "the new cluster isn't ready: %s", this);
+    }
+
+    /** A machine in the next zone. It joins when it is started. */
+    public Machine addMachine() {
+        return addMachine(shape.zones() == 0 ? "" : "zone" + machines.size() % shape.zones(), Kinds.ALL);
+    }
+
+    public Machine addMachine(String zone, List<String> roles) {
+        String name = "n" + machines.size();
+        Machine machine =
+                new Machine(this, new Member(name, address(name), zone, roles, shape.lanes(), Member.State.ACTIVE));
+        machines.add(machine);
+        byAddress.put(machine.address(), machine);
+        return machine;
+    }
+
+    private static String address(String name) {
+        return name + ":7000";
+    }
+
+    /** As an operator would, it names machines that are still in service. */
+    List<String> seeds() {
+        return machines().stream().limit(SEEDS).map(Machine::address).toList();
+    }
+
+    Machine machineAt(String address) {
+        return requireNonNull(byAddress.get(address));
+    }
+
+    public Machine machine(String name) {
+        return machineAt(address(name));
+    }
+
+    /** All that aren't retired, up or not. */
+    public List<Machine> machines() {
+        return machines.stream().filter(machine -> !machine.isRetired()).toList();
+    }
+
+    public Machine anyMachine() {
+        Machine machine = time.any(machines);
+        return machine.isRetired() ? anyMachine() : machine;
+    }
+
+    public boolean isReady() {
+        return machines().stream()
+                .allMatch(machine ->
+                        machine.isUp() && machine.node().whyNotReady().isEmpty());
+    }
+
+    /** The newest that a running node follows, if any does. */
+    public Optional<Placement> placement() {
+        return machines.stream()
+                .filter(machine -> machine.isUp() && machine.node().view().hasPlacement())
+                .map(machine -> machine.node().view().placement())
+                .max(Comparator.comparingLong(Placement::version));
+    }
+
+    /** An HTTP call. It is answered exactly once, if need be with {@link Response#NO_ANSWER}. */
+    void exchange(Handler server, Request request, long timeoutMs, Consumer<Response> then) {
+        ArrayDeque<Consumer<Response>> waiting = new ArrayDeque<>(List.of(then));
+        Consumer<Response> finish = response -> {
+            if (!waiting.isEmpty()) {
+                waiting.remove().accept(response);
+            }
+        };
+        time.afterMs(timeoutMs, () -> finish.accept(Response.NO_ANSWER));
+        time.afterUs(
+                wires.latencyUs(),
+                () -> server.handle(
+                        request, response -> time.afterUs(wires.latencyUs(), () -> finish.accept(response))));
+    }
+
+    /** Whether clients still start new work, and faults are still drawn. */
+    public boolean isFaulty() {
+        return !healed;
+    }
+
+    public void endFaultyTime() {
+        healed = true;
+    }
+
+    public Timeline time() {
+        return time;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Wires wires() {
+        return wires;
+    }
+
+    public CardGateway gateway() {
+        return gateway;
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    /** The state of every replica. */
+    @Override
+    public String toString() {
+        return machines().stream()
+                .limit(10)
+                .map(machine -> "\n  " + machine + ": "
+                        + (machine.isUp() ? machine.node().view().replicas().values() : "down"))
+                .collect(Collectors.joining());
+    }
+}

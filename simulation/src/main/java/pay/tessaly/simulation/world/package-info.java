@@ -1,0 +1,2 @@
+/** Simulated time, machines, disks, network, gateway and clients. */
+package pay.tessaly.simulation.world;
