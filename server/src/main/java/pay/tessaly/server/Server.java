@@ -20,12 +20,17 @@ import pay.tessaly.server.api.JournalExport;
 import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.finance.AdjustmentRoutes;
+import pay.tessaly.server.finance.HoldRoutes;
+import pay.tessaly.server.finance.RunRoutes;
 import pay.tessaly.server.finance.StatementRoutes;
+import pay.tessaly.server.finance.TaxRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.metrics.NodeMeters;
 import pay.tessaly.server.shard.Kinds;
+import pay.tessaly.server.verify.VerifyRoute;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
 public final class Server {
@@ -51,6 +56,11 @@ public final class Server {
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
+        routes.addAll(RunRoutes.ALL);
+        routes.addAll(HoldRoutes.ALL);
+        routes.addAll(TaxRoutes.ALL);
+        routes.addAll(AdjustmentRoutes.ALL);
+        routes.add(VerifyRoute.ROUTE);
         routes.add(JournalExport.ROUTE);
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());

@@ -3,11 +3,7 @@ package pay.tessaly.cluster.replica;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
-import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -16,9 +12,7 @@ import pay.tessaly.cluster.store.Snapshot;
  * for last, so that the leader still has the log after it.
  */
 final class Import {
-    private final Router router;
-    private final int shard;
-    private final int source;
+    private final RemoteReplica source;
     private final ShardStore store;
     private final Consumer<@Nullable Snapshot> done;
     private long copiedUpTo;
@@ -26,9 +20,7 @@ final class Import {
 
     /** @param done given null if the peer stopped answering */
     Import(Router router, int shard, int source, ShardStore store, long copiedUpTo, Consumer<@Nullable Snapshot> done) {
-        this.router = router;
-        this.shard = shard;
-        this.source = source;
+        this.source = new RemoteReplica(router, shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
         this.done = done;
@@ -39,7 +31,7 @@ final class Import {
             if (bytes > Export.PIECE_BYTES / 2) {
                 start();
             } else {
-                fetch(out -> out.number(Export.SNAPSHOT), this::onSnapshot);
+                source.snapshot(ifAnswered(this::finish));
             }
         });
     }
@@ -53,29 +45,13 @@ final class Import {
         return copiedUpTo;
     }
 
-    private void onSnapshot(byte[] answer) {
-        Decoder in = new Decoder(answer);
-        long historyEnd = in.number();
-        byte[] image = new byte[in.count()];
-        finish(new Snapshot(LogPosition.read(in), historyEnd, image), 0);
-    }
-
-    private void finish(Snapshot snapshot, int imageBytes) {
-        if (imageBytes < snapshot.image().length) {
-            fetch(
-                    out -> out.number(Export.IMAGE)
-                            .number(snapshot.applied().index())
-                            .number(imageBytes),
-                    piece -> {
-                        System.arraycopy(piece, 0, snapshot.image(), imageBytes, piece.length);
-                        finish(snapshot, imageBytes + piece.length);
-                    });
-        } else if (copiedUpTo < snapshot.historyEnd()) {
+    private void finish(Snapshot snapshot) {
+        if (copiedUpTo < snapshot.historyEnd()) {
             copyPiece(bytes -> {
                 if (bytes == 0) {
                     done.accept(null);
                 } else {
-                    finish(snapshot, imageBytes);
+                    finish(snapshot);
                 }
             });
         } else {
@@ -84,26 +60,26 @@ final class Import {
     }
 
     private void copyPiece(IntConsumer then) {
-        fetch(
-                out -> out.number(Export.HISTORY).number(copiedUpTo),
-                records -> store.writeHistory(copiedUpTo, records, () -> {
+        source.history(
+                copiedUpTo,
+                ifAnswered((byte[] records) -> store.writeHistory(copiedUpTo, records, () -> {
                     copiedUpTo += records.length;
                     if (!stopped) {
                         then.accept(records.length);
                     }
-                }));
+                })));
     }
 
-    private void fetch(Encodable request, Consumer<byte[]> then) {
-        router.fetch(shard, source, request, answer -> {
+    private <T> Consumer<@Nullable T> ifAnswered(Consumer<T> then) {
+        return answer -> {
             if (stopped) {
                 return;
             }
-            if (answer instanceof Answer.Ok(byte[] bytes)) {
-                then.accept(bytes);
-            } else {
+            if (answer == null) {
                 done.accept(null);
+            } else {
+                then.accept(answer);
             }
-        });
+        };
     }
 }

@@ -9,7 +9,9 @@ public enum Account {
     CLEARING("gateway:clearing"),
     FEES("platform:fees"),
     TAX("platform:tax"),
-    REFUNDS_DUE("platform:refunds_due");
+    REFUNDS_DUE("platform:refunds_due"),
+    TAX_REMITTED("platform:tax_remitted"),
+    ADJUSTMENTS("platform:adjustments");
 
     public static final List<Account> ALL = List.of(values());
 

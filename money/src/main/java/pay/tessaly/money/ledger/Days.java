@@ -52,8 +52,14 @@ final class Days implements Encodable {
     }
 
     void load(Decoder in) {
+        starts.putAll(readStarts(in));
+    }
+
+    static Map<Long, Long> readStarts(Decoder in) {
+        Map<Long, Long> starts = new TreeMap<>();
         for (int left = in.count(); left > 0; left--) {
             starts.put(in.number(), in.number());
         }
+        return starts;
     }
 }

@@ -32,7 +32,10 @@ public enum EntryKind {
             new Move(PAYABLE, FEES, Part.FEE)),
     PAYOUT_RESERVED(new Move(PAYABLE, IN_TRANSIT, Part.WHOLE)),
     PAYOUT_PAID(new Move(IN_TRANSIT, CLEARING, Part.WHOLE)),
-    PAYOUT_FAILED(new Move(IN_TRANSIT, PAYABLE, Part.WHOLE));
+    PAYOUT_FAILED(new Move(IN_TRANSIT, PAYABLE, Part.WHOLE)),
+    TAX_REMITTED(new Move(TAX, Account.TAX_REMITTED, Part.WHOLE)),
+    /** Its one move is named in the entry. */
+    ADJUSTMENT;
 
     public static final List<EntryKind> ALL = List.of(values());
 

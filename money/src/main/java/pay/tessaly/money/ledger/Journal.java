@@ -88,6 +88,14 @@ public final class Journal implements Encodable {
         balances.load(in);
     }
 
+    /** Reads the start of what {@link #write} wrote. */
+    static Chain readChain(Decoder in) {
+        in.number();
+        Chain chain = new Chain();
+        chain.load(in);
+        return chain;
+    }
+
     public static void writeTotals(Map<String, Totals> byCurrency, Encoder out) {
         out.list(byCurrency.entrySet(), (each, to) -> each.getValue().write(to.text(each.getKey())));
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Outcome;
@@ -21,6 +22,7 @@ public final class Ledger implements Book {
     private final Archive archive;
     private final Journal journal;
     private final Sagas<Payout> payouts;
+    private final Finance finance;
 
     /** For each checkout shard, the number of the last outbox entry that is posted. */
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
@@ -29,12 +31,14 @@ public final class Ledger implements Book {
         this.archive = archive;
         journal = new Journal(archive);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
+        finance = new Finance(archive, journal, this);
     }
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         return switch (LedgerCommand.read(command)) {
             case LedgerCommand.Post post -> post(post, nowMs);
+            case LedgerCommand.OfFinance asked -> finance.apply(asked.command(), nowMs, effects);
             case LedgerCommand.PayOut payOut -> payOut(payOut, nowMs, effects);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
         };
@@ -63,8 +67,13 @@ public final class Ledger implements Book {
                     ? known
                     : Verdict.ID_REUSED;
         }
+        return startPayout(asked, nowMs, effects);
+    }
+
+    /** The id must be unused. */
+    public Payout startPayout(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = new Payout(asked.seller(), asked.id(), asked.currency(), asked.amount(), nowMs);
-        payout.start(journal, effects);
+        payout.start(journal, finance.holds().stop(asked.seller()), effects);
         payouts.add(payout, effects);
         payoutsOf(asked.seller()).add(out -> out.text(asked.id()));
         return payout;
@@ -76,6 +85,7 @@ public final class Ledger implements Book {
         if (payout != null && payout.settle(outcome, journal, nowMs, effects)) {
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
+            finance.sweeps().settled(payout);
         }
         return Verdict.OK;
     }
@@ -83,6 +93,10 @@ public final class Ledger implements Book {
     /** The ids of a seller's payouts. */
     public Trail payoutsOf(String seller) {
         return Trail.named(archive, "p:" + seller);
+    }
+
+    public Finance finance() {
+        return finance;
     }
 
     public Journal journal() {
@@ -101,7 +115,9 @@ public final class Ledger implements Book {
 
     @Override
     public void write(Encoder out) {
+        // First, where a JournalCheck looks for it.
         journal.write(out);
+        finance.write(out);
         payouts.write(out);
         out.list(postedUpTo.entrySet(), (mark, to) -> to.number(mark.getKey()).number(mark.getValue()));
     }
@@ -109,6 +125,7 @@ public final class Ledger implements Book {
     @Override
     public void load(Decoder in) {
         journal.load(in);
+        finance.load(in);
         payouts.load(in);
         for (int left = in.count(); left > 0; left--) {
             postedUpTo.put(in.count(), in.number());

@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Outcome;
 
@@ -11,6 +12,7 @@ import pay.tessaly.money.saga.Outcome;
 public sealed interface LedgerCommand extends Command {
     int POST = 1;
     int PAY_OUT = 2;
+    int OF_FINANCE = 20;
 
     record Settle(Outcome outcome) implements LedgerCommand {
         @Override
@@ -34,10 +36,18 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    record OfFinance(FinanceCommand command) implements LedgerCommand {
+        @Override
+        public void write(Encoder out) {
+            command.write(out.number(OF_FINANCE));
+        }
+    }
+
     static LedgerCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
+            case OF_FINANCE -> new OfFinance(FinanceCommand.read(in));
             case POST -> new Post(in.count(), in.number(), in.list(Entry::read));
             case PAY_OUT -> new PayOut(in.text(), in.text(), in.text(), in.number());
             default -> throw MalformedException.unknown("ledger command", tag);

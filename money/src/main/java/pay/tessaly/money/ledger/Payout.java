@@ -18,6 +18,7 @@ import pay.tessaly.money.saga.Step;
  * <pre>
  * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID
  *    │                             └───── declined: give back ─► DECLINED
+ *    ├─ on hold ─► HELD
  *    └─ not covered ─► INSUFFICIENT_FUNDS
  * </pre>
  */
@@ -26,7 +27,8 @@ public final class Payout implements Saga {
         PENDING,
         PAID,
         DECLINED,
-        INSUFFICIENT_FUNDS;
+        INSUFFICIENT_FUNDS,
+        HELD;
 
         static final List<Phase> ALL = List.of(values());
     }
@@ -48,7 +50,11 @@ public final class Payout implements Saga {
     }
 
     /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
-    void start(Journal journal, Effects effects) {
+    void start(Journal journal, boolean onHold, Effects effects) {
+        if (onHold) {
+            phase = Phase.HELD;
+            return;
+        }
         if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount)) < 0) {
             phase = Phase.INSUFFICIENT_FUNDS;
             return;

@@ -29,7 +29,7 @@ public final class Totals implements Encodable {
 
     /** Adds the entry's postings to those accounts that these totals cover. */
     public void post(Entry entry) {
-        for (EntryKind.Move move : entry.kind().moves()) {
+        for (EntryKind.Move move : entry.moves()) {
             long amount = move.part().of(entry.split());
             add(start(move.debit()), amount);
             add(start(move.credit()) + CREDITS, amount);

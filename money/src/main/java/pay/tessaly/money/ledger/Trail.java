@@ -3,21 +3,20 @@ package pay.tessaly.money.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * A list in the archive that is read newest first, and takes no memory. Adding costs a look-up and an index key, so it
  * is for what is rare beside sales.
  */
 public record Trail(Archive archive, String key) {
-    /** As a page's start, the newest item. As its {@code next}, that there is no more. */
+    /** As this page's start, the newest item. As the next page's, that there is none. */
     public static final long NONE = 0;
-
-    public record Page<T>(List<T> items, long next) {}
 
     /** No id starts with this sign. */
     public static Trail named(Archive archive, String name) {
@@ -29,19 +28,20 @@ public record Trail(Archive archive, String key) {
         archive.append(Stored.TRAIL_LINK, key, out -> value.write(out.number(before)));
     }
 
-    /** Null if {@code from}, which may come from a client, isn't a place in this list. */
-    public <T> @Nullable Page<T> page(long from, int limit, Function<Decoder, T> reader) {
+    /** Gives a list of items, and then the start of the next page. {@code from} may come from a client. */
+    public Reply page(long from, int limit, Function<Decoder, Encodable> reader) {
         if (from != NONE && !isLink(from)) {
-            return null;
+            return Verdict.BAD_CURSOR;
         }
-        List<T> items = new ArrayList<>();
+        List<Encodable> items = new ArrayList<>();
         long position = from == NONE ? newest() : from;
         while (position != NONE && items.size() < limit) {
             Decoder link = archive.read(position).value();
             position = link.number();
             items.add(reader.apply(link));
         }
-        return new Page<>(items, position);
+        long next = position;
+        return Reply.of(out -> out.list(items, Encodable::write).number(next));
     }
 
     private long newest() {

@@ -11,6 +11,7 @@ public final class Stored {
     public static final int SEAL = 21;
     public static final int DAY_TOTALS = 22;
     public static final int TRAIL_LINK = 23;
+    public static final int FILED = 24;
 
     private Stored() {}
 }

@@ -11,7 +11,8 @@ public enum Verdict implements Reply {
     ALREADY_COMPLETED,
     ALREADY_COMPENSATED,
     SELLER_NOT_IN_CHECKOUT,
-    BAD_CURSOR;
+    BAD_CURSOR,
+    TOO_MANY_OPEN;
 
     public static final List<Verdict> ALL = List.of(values());
 

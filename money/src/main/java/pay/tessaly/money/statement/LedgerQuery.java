@@ -2,7 +2,6 @@ package pay.tessaly.money.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Function;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -50,22 +49,15 @@ public sealed interface LedgerQuery extends Encodable {
             case Sale query -> Reply.of(SaleSearch.step(journal.history(query.seller, query.currency), query));
             case BesideSales(String checkout, long from, int limit) -> {
                 Trail trail = journal.besideSales(checkout);
-                yield page(trail, from, limit, link -> PlacedEntry.at(trail.archive(), link.number()));
+                yield trail.page(from, limit, link -> PlacedEntry.at(trail.archive(), link.number()));
             }
             case Payouts(String seller, long from, int limit) ->
-                page(ledger.payoutsOf(seller), from, limit, link -> {
+                ledger.payoutsOf(seller).page(from, limit, link -> {
                     Saga payout = requireNonNull(ledger.find(Saga.key(seller, link.text())));
                     return out -> payout.write(out.text(payout.key()));
                 });
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
         };
-    }
-
-    private static Reply page(Trail trail, long from, int limit, Function<Decoder, Encodable> reader) {
-        Trail.Page<Encodable> page = trail.page(from, limit, reader);
-        return page == null
-                ? Verdict.BAD_CURSOR
-                : Reply.of(out -> out.list(page.items(), Encodable::write).number(page.next()));
     }
 
     @Override

@@ -90,7 +90,7 @@ public final class BalanceRoutes {
         return Account.ALL.stream().map(side).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
-    private static void sumShards(Exchange exchange, Query query, Consumer<Map<String, Totals>> then) {
+    public static void sumShards(Exchange exchange, Query query, Consumer<Map<String, Totals>> then) {
         exchange.readAll(Kinds.LEDGER, query, answers -> {
             Map<String, Totals> byCurrency = new TreeMap<>();
             answers.forEach(answer -> Journal.addTotals(answer, byCurrency));

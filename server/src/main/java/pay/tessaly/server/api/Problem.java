@@ -52,6 +52,7 @@ public final class Problem extends RuntimeException {
                 new Problem(409, "already_compensated", "the checkout's compensation is decided");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
+            case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
             case OK -> throw new IllegalArgumentException("not a problem");
         };
     }

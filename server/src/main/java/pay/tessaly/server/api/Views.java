@@ -3,6 +3,7 @@ package pay.tessaly.server.api;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.ledger.Adjustment;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.Payout;
 import pay.tessaly.money.ledger.PostedEntry;
@@ -67,7 +68,7 @@ public final class Views {
     }
 
     public static void payout(Payout payout, JsonGenerator json) {
-        boolean failed = payout.phase() == Payout.Phase.DECLINED || payout.phase() == Payout.Phase.INSUFFICIENT_FUNDS;
+        boolean failed = payout.isFinal() && !payout.step().hasSucceeded();
         transfer(payout, payout.phase(), failed, json);
         json.writeStringProperty("seller", Saga.ownerOf(payout.key()))
                 .writeStringProperty("currency", payout.currency());
@@ -93,6 +94,14 @@ public final class Views {
                 .writeNumberProperty("tax", split.tax());
     }
 
+    private static String transferField(Entry entry) {
+        return switch (entry.kind()) {
+            case ADJUSTMENT -> "adjustment";
+            case TAX_REMITTED -> "remittance";
+            default -> entry.checkout().isEmpty() ? "payout" : "refund";
+        };
+    }
+
     public static String entryId(int ledgerShard, long position) {
         return "e" + ledgerShard + '-' + position;
     }
@@ -103,9 +112,13 @@ public final class Views {
                 .writeStringProperty("kind", Json.name(entry.kind()));
         json.writeStringProperty("currency", entry.currency())
                 .writeStringProperty("posted_at", Json.time(posted.postedAtMs()));
-        json.writeStringProperty("seller", entry.seller());
+        Json.optional(json, "seller", entry.seller());
         Json.optional(json, "checkout", entry.checkout());
-        Json.optional(json, entry.checkout().isEmpty() ? "payout" : "refund", entry.transfer());
+        Json.optional(json, transferField(entry), entry.transfer());
+        Adjustment adjustment = entry.adjustment();
+        if (adjustment != null) {
+            json.writeStringProperty("reason", adjustment.reason()).writeStringProperty("key", adjustment.keyName());
+        }
         Json.optional(json, "gateway_operation", entry.operation());
         Json.objects(
                 json,

@@ -5,21 +5,27 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.ledger.Trail;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.server.api.Cursor;
 import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Fields;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
 import tools.jackson.core.JsonGenerator;
 
-/** What the routes of this package share: finding a ledger shard, asking it, and paging. */
+/** What the routes of this package share: calling a ledger shard, paging, and reasons. */
 final class Ledgers {
     /** A page is read on the shard's lane, in one go. */
     static final int MAX_LIMIT = 1000;
 
     private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_REASON_CHARS = 500;
 
     private Ledgers() {}
 
@@ -29,6 +35,29 @@ final class Ledgers {
 
     static void ask(Exchange exchange, Shard shard, LedgerQuery query, Consumer<Decoder> then) {
         exchange.read(shard, new Query.OfLedger(query), then);
+    }
+
+    static void ask(Exchange exchange, Shard shard, FinanceQuery query, Consumer<Decoder> then) {
+        exchange.read(shard, new Query.OfFinance(query), then);
+    }
+
+    static void write(Exchange exchange, Shard shard, FinanceCommand command, Consumer<Decoder> then) {
+        exchange.write(shard, new LedgerCommand.OfFinance(command), then);
+    }
+
+    static Shard home(Exchange exchange) {
+        return exchange.placement().shards(Kinds.LEDGER).get(Finance.HOME);
+    }
+
+    static String reason(Fields body) {
+        String reason = body.text("reason");
+        if (reason.isBlank()
+                || reason.codePoints().count() > MAX_REASON_CHARS
+                || reason.codePoints()
+                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+            throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
+        }
+        return reason;
     }
 
     static int limit(Exchange exchange) {

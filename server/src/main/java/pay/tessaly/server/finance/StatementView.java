@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.ledger.Adjustment;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.PlacedEntry;
 import pay.tessaly.money.ledger.Totals;
@@ -78,6 +79,7 @@ record StatementView(int ledgerShard, LedgerQuery.StatementPage query, Statement
 
     private String row(Line line) {
         Entry entry = line.placed.entry();
+        Adjustment adjustment = entry.adjustment();
         return String.join(
                         ",",
                         Json.time(line.placed.posted().postedAtMs()),
@@ -86,7 +88,7 @@ record StatementView(int ledgerShard, LedgerQuery.StatementPage query, Statement
                         text(entry.checkout()),
                         text(entry.transfer()),
                         text(entry.operation()),
-                        text(""),
+                        text(adjustment == null ? "" : adjustment.reason()),
                         entry.currency(),
                         Long.toString(entry.split().amount()),
                         Long.toString(entry.split().fee()),

@@ -84,6 +84,11 @@ public final class GatewayDesk {
         return null;
     }
 
+    /** Whether calls are waiting for the gateway's rate limit. */
+    public boolean hasQueue() {
+        return !underWay.isEmpty() || !newWork.isEmpty();
+    }
+
     public Gateway gateway() {
         return gateway;
     }

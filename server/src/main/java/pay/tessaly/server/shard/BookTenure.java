@@ -22,7 +22,7 @@ import pay.tessaly.server.json.Json;
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 abstract class BookTenure implements Tenure, Effects {
     /** Commits this slow mean that the nodes have more work than they can do. */
-    private static final long MAX_BACKLOG_MS = 150;
+    static final long MAX_BACKLOG_MS = 150;
 
     final Site site;
     final Leader leader;

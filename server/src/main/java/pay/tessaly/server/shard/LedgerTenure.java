@@ -9,14 +9,43 @@ import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.finance.RunDriver;
+import pay.tessaly.server.verify.Verifier;
 
 /** The leader of a ledger shard. It also answers for balances and the journal. */
 final class LedgerTenure extends BookTenure {
     private final Ledger ledger;
+    private final RunDriver runs;
+    private final Verifier verifier;
 
     LedgerTenure(Site site, Leader leader, Ledger ledger) {
         super(site, leader, ledger);
         this.ledger = ledger;
+        runs = new RunDriver(site.lane(), leader, ledger.finance(), this::roomForRuns);
+        verifier = new Verifier(site.lane(), site.shard().id());
+    }
+
+    /** A run slows down well before checkouts would be refused. */
+    private RunDriver.Room roomForRuns() {
+        if (whyFull() != null || Intake.PAYOUTS.isPaused(site.lane().view().placement())) {
+            return RunDriver.Room.NONE;
+        }
+        return site.desk().hasQueue() || leader.backlogMs() > MAX_BACKLOG_MS / 3
+                ? RunDriver.Room.LITTLE
+                : RunDriver.Room.PLENTY;
+    }
+
+    @Override
+    public void tick() {
+        super.tick();
+        runs.tick();
+    }
+
+    @Override
+    public void end() {
+        super.end();
+        runs.end();
+        verifier.end();
     }
 
     @Override
@@ -32,6 +61,8 @@ final class LedgerTenure extends BookTenure {
         Journal journal = ledger.journal();
         return switch (query) {
             case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
+            case Query.OfFinance asked -> ledger.finance().answer(asked.query());
+            case Query.Verify asked -> verifier.ask(asked.id(), asked.earlier());
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(site.archive(), position, limit);

@@ -6,8 +6,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.server.verify.Head;
 
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
 public sealed interface Query extends Encodable {
@@ -37,6 +39,10 @@ public sealed interface Query extends Encodable {
 
     record OfLedger(LedgerQuery query) implements Query {}
 
+    record OfFinance(FinanceQuery query) implements Query {}
+
+    record Verify(String id, Head earlier) implements Query {}
+
     record JournalFrom(long position, int limit) implements Query {}
 
     /** Tells the leader which trace a saga belongs to, for its log. */
@@ -49,6 +55,8 @@ public sealed interface Query extends Encodable {
                 out.number(0).text(key).choice(until).number(holdMs);
             case SellerTotals(String seller, String currency) ->
                 out.number(1).text(seller).text(currency);
+            case OfFinance(FinanceQuery query) -> query.write(out.number(21));
+            case Verify(String id, Head earlier) -> earlier.write(out.number(22).text(id));
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case ShardTotals() -> out.number(2);
@@ -62,6 +70,8 @@ public sealed interface Query extends Encodable {
         return switch (tag) {
             case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
             case 1 -> new SellerTotals(in.text(), in.text());
+            case 21 -> new OfFinance(FinanceQuery.read(in));
+            case 22 -> new Verify(in.text(), Head.read(in));
             case 20 -> new OfLedger(LedgerQuery.read(in));
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());

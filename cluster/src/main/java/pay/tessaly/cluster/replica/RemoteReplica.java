@@ -1,0 +1,50 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.Snapshot;
+
+/** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
+public record RemoteReplica(Router router, int shard, int slot) {
+    /** Whole records from this position on; none at the end. */
+    public void history(long from, Consumer<byte @Nullable []> then) {
+        fetch(out -> out.number(Export.HISTORY).number(from), then);
+    }
+
+    public void snapshot(Consumer<@Nullable Snapshot> then) {
+        fetch(out -> out.number(Export.SNAPSHOT), answer -> {
+            if (answer == null) {
+                then.accept(null);
+                return;
+            }
+            Decoder in = new Decoder(answer);
+            long historyEnd = in.number();
+            byte[] image = new byte[in.count()];
+            fill(new Snapshot(LogPosition.read(in), historyEnd, image), 0, then);
+        });
+    }
+
+    private void fill(Snapshot snapshot, int filled, Consumer<@Nullable Snapshot> then) {
+        if (filled == snapshot.image().length) {
+            then.accept(snapshot);
+            return;
+        }
+        fetch(out -> out.number(Export.IMAGE).number(snapshot.applied().index()).number(filled), piece -> {
+            if (piece == null) {
+                then.accept(null);
+            } else {
+                System.arraycopy(piece, 0, snapshot.image(), filled, piece.length);
+                fill(snapshot, filled + piece.length, then);
+            }
+        });
+    }
+
+    private void fetch(Encodable request, Consumer<byte @Nullable []> then) {
+        router.fetch(shard, slot, request, answer -> then.accept(answer instanceof Answer.Ok ok ? ok.bytes() : null));
+    }
+}

@@ -1,0 +1,48 @@
+package pay.tessaly.money.finance;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.money.ledger.Adjustment;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.Journal;
+import pay.tessaly.money.ledger.PlacedEntry;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** Posts each adjustment once. Its id belongs to its seller, as a payout's does. */
+final class Adjustments {
+    private final Filed<PlacedEntry> filed;
+    private final Journal journal;
+
+    Adjustments(Archive archive, Journal journal) {
+        filed = new Filed<>(archive, "adjustment", PlacedEntry::read);
+        this.journal = journal;
+    }
+
+    @Nullable
+    PlacedEntry find(String seller, String id) {
+        return filed.find(Saga.key(seller, id));
+    }
+
+    Reply post(Entry entry, long nowMs) {
+        PlacedEntry known = find(entry.seller(), entry.transfer());
+        if (known != null) {
+            return meanSame(known.entry(), entry) ? Reply.of(known) : Verdict.ID_REUSED;
+        }
+        PlacedEntry placed = PlacedEntry.at(filed.archive(), journal.post(entry, nowMs));
+        filed.add(Saga.key(entry.seller(), entry.transfer()), placed);
+        return Reply.of(placed);
+    }
+
+    /** The key doesn't count, so that a retry still works after keys are rotated. */
+    private static boolean meanSame(Entry first, Entry second) {
+        Adjustment one = requireNonNull(first.adjustment());
+        Adjustment other = requireNonNull(second.adjustment());
+        return first.currency().equals(second.currency())
+                && first.postings().equals(second.postings())
+                && one.reason().equals(other.reason());
+    }
+}

@@ -1,0 +1,119 @@
+package pay.tessaly.money.finance;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Journal;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * The finance team's part of one ledger shard. What concerns all sellers (runs, schedules, remittances, and holds on
+ * all) is decided on one of them, the home shard.
+ */
+public final class Finance implements Encodable {
+    /** The index of the home shard among the ledger shards. */
+    public static final int HOME = 0;
+
+    private final Notices notices = new Notices();
+    private final Holds holds;
+    private final Sweeps sweeps;
+    private final Runs runs;
+    private final Schedules schedules;
+    private final Remittances remittances;
+    private final Adjustments adjustments;
+
+    public Finance(Archive archive, Journal journal, Ledger ledger) {
+        holds = new Holds(archive, notices);
+        sweeps = new Sweeps(archive, ledger, holds);
+        runs = new Runs(archive, notices);
+        schedules = new Schedules(archive, runs);
+        remittances = new Remittances(archive, journal);
+        adjustments = new Adjustments(archive, journal);
+    }
+
+    public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
+        return switch (command) {
+            case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs);
+            case FinanceCommand.Remit remit -> remittances.remit(remit, nowMs);
+            case FinanceCommand.PlaceHold place -> holds.place(place, nowMs);
+            case FinanceCommand.ReleaseHold(String seller, String id) -> holds.release(seller, id);
+            case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);
+            case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs);
+            case FinanceCommand.CancelRun(String id) -> runs.cancel(id);
+            case FinanceCommand.FinishRun(String id, Progress summary) -> runs.finish(id, summary, nowMs);
+            case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms);
+            case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
+            case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
+            case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs);
+            case FinanceCommand.StopSchedule(String id) -> schedules.stop(id);
+            case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
+            case FinanceCommand.Delivered(long number) -> notices.delivered(number);
+        };
+    }
+
+    public Reply answer(FinanceQuery query) {
+        String id = query.id();
+        return switch (query.subject()) {
+            case ADJUSTMENT -> found(adjustments.find(query.seller(), id));
+            case REMITTANCE -> found(remittances.find(id));
+            case REMITTANCES ->
+                remittances.ids.page(query.from(), query.limit(), in -> requireNonNull(remittances.find(in.text())));
+            case HOLD -> found(holds.find(query.seller(), id));
+            case HOLDS -> Reply.of(out -> out.list(holds.on(query.seller()), Hold::write));
+            case RUN -> found(runs.find(id));
+            case RUNS -> runs.ids.page(query.from(), query.limit(), in -> requireNonNull(runs.find(in.text())));
+            case SWEEP ->
+                Reply.of(out -> {
+                    sweeps.progress(id).write(out);
+                    out.flag(holds.stopAll());
+                });
+            case SCHEDULE -> found(schedules.find(id));
+            case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
+        };
+    }
+
+    static Reply found(@Nullable Encodable value) {
+        return value == null ? Verdict.NOT_FOUND : Reply.of(value);
+    }
+
+    public Notices notices() {
+        return notices;
+    }
+
+    public Holds holds() {
+        return holds;
+    }
+
+    public Sweeps sweeps() {
+        return sweeps;
+    }
+
+    public Runs runs() {
+        return runs;
+    }
+
+    public Schedules schedules() {
+        return schedules;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        List.of(notices, holds, sweeps, runs, schedules).forEach(part -> part.write(out));
+    }
+
+    public void load(Decoder in) {
+        notices.load(in);
+        holds.load(in);
+        sweeps.load(in);
+        runs.load(in);
+        schedules.load(in);
+    }
+}

@@ -1,0 +1,100 @@
+package pay.tessaly.money.finance;
+
+import java.math.BigInteger;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.ledger.Entry;
+
+/** Everything that can change {@link Finance}. Each may arrive twice, or late. */
+public sealed interface FinanceCommand extends Encodable {
+    record Adjust(Entry entry) implements FinanceCommand {}
+
+    /** @param collected as {@link Remittances#collected} gives it */
+    record Remit(String id, String currency, long amount, String keyName, BigInteger collected)
+            implements FinanceCommand {}
+
+    record PlaceHold(String seller, String id, String reason, String keyName) implements FinanceCommand {}
+
+    record ReleaseHold(String seller, String id) implements FinanceCommand {}
+
+    record CopyHold(Hold hold) implements FinanceCommand {}
+
+    record StartRun(String id, Terms terms) implements FinanceCommand {}
+
+    record CancelRun(String id) implements FinanceCommand {}
+
+    record FinishRun(String id, Progress summary) implements FinanceCommand {}
+
+    record StartSweep(String run, Terms terms) implements FinanceCommand {}
+
+    record StopSweep(String run) implements FinanceCommand {}
+
+    /** Does nothing unless the sweep has examined exactly {@code from} accounts. */
+    record Advance(String run, int from, int maxPayouts) implements FinanceCommand {}
+
+    record AddSchedule(String id, Schedule.Plan plan) implements FinanceCommand {}
+
+    record StopSchedule(String id) implements FinanceCommand {}
+
+    record StartDueRuns() implements FinanceCommand {}
+
+    /** Every ledger shard has this one of the {@link Notices}. */
+    record Delivered(long number) implements FinanceCommand {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Adjust(Entry entry) -> entry.write(out.number(0));
+            case Remit(String id, String currency, long amount, String keyName, BigInteger collected) ->
+                out.number(1)
+                        .text(id)
+                        .text(currency)
+                        .number(amount)
+                        .text(keyName)
+                        .bytes(collected.toByteArray());
+            case PlaceHold(String seller, String id, String reason, String keyName) ->
+                out.number(2).text(seller).text(id).text(reason).text(keyName);
+            case ReleaseHold(String seller, String id) ->
+                out.number(3).text(seller).text(id);
+            case CopyHold(Hold hold) -> hold.write(out.number(4));
+            case StartRun(String id, Terms terms) -> terms.write(out.number(5).text(id));
+            case CancelRun(String id) -> out.number(6).text(id);
+            case FinishRun(String id, Progress summary) ->
+                summary.write(out.number(7).text(id));
+            case StartSweep(String run, Terms terms) ->
+                terms.write(out.number(8).text(run));
+            case StopSweep(String run) -> out.number(9).text(run);
+            case Advance(String run, int from, int maxPayouts) ->
+                out.number(10).text(run).number(from).number(maxPayouts);
+            case AddSchedule(String id, Schedule.Plan plan) ->
+                plan.write(out.number(11).text(id));
+            case StopSchedule(String id) -> out.number(12).text(id);
+            case StartDueRuns() -> out.number(13);
+            case Delivered(long number) -> out.number(14).number(number);
+        }
+    }
+
+    static FinanceCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Adjust(Entry.read(in));
+            case 1 -> new Remit(in.text(), in.text(), in.number(), in.text(), new BigInteger(in.bytes()));
+            case 2 -> new PlaceHold(in.text(), in.text(), in.text(), in.text());
+            case 3 -> new ReleaseHold(in.text(), in.text());
+            case 4 -> new CopyHold(Hold.read(in));
+            case 5 -> new StartRun(in.text(), Terms.read(in));
+            case 6 -> new CancelRun(in.text());
+            case 7 -> new FinishRun(in.text(), Progress.read(in));
+            case 8 -> new StartSweep(in.text(), Terms.read(in));
+            case 9 -> new StopSweep(in.text());
+            case 10 -> new Advance(in.text(), in.count(), in.count());
+            case 11 -> new AddSchedule(in.text(), Schedule.Plan.read(in));
+            case 12 -> new StopSchedule(in.text());
+            case 13 -> new StartDueRuns();
+            case 14 -> new Delivered(in.number());
+            default -> throw MalformedException.unknown("finance command", tag);
+        };
+    }
+}

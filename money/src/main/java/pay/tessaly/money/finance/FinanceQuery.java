@@ -1,0 +1,46 @@
+package pay.tessaly.money.finance;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** A question for {@link Finance}: one thing by its id, or a list. What doesn't apply is empty or 0. */
+public record FinanceQuery(Subject subject, String seller, String id, long from, int limit) implements Encodable {
+    public enum Subject {
+        ADJUSTMENT,
+        REMITTANCE,
+        REMITTANCES,
+        HOLD,
+        HOLDS,
+        RUN,
+        RUNS,
+        /** This shard's {@link Progress} with a run, and then whether all payouts are held. */
+        SWEEP,
+        SCHEDULE,
+        SCHEDULES;
+
+        static final List<Subject> ALL = List.of(values());
+
+        public FinanceQuery of(String seller, String id) {
+            return new FinanceQuery(this, seller, id, 0, 0);
+        }
+
+        public FinanceQuery of(String id) {
+            return of("", id);
+        }
+
+        public FinanceQuery page(long from, int limit) {
+            return new FinanceQuery(this, "", "", from, limit);
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.choice(subject).text(seller).text(id).number(from).number(limit);
+    }
+
+    public static FinanceQuery read(Decoder in) {
+        return new FinanceQuery(in.choice(Subject.ALL), in.text(), in.text(), in.number(), in.count());
+    }
+}

@@ -1,0 +1,95 @@
+package pay.tessaly.money.finance;
+
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** The holds on one shard's sellers, and its copy of those on all sellers. */
+public final class Holds implements Encodable {
+    private static final int MAX_PER_SELLER = 100;
+
+    private final NavigableMap<String, Hold> active = new TreeMap<>();
+    private final Filed<Hold> released;
+    private final Notices notices;
+
+    Holds(Archive archive, Notices notices) {
+        released = new Filed<>(archive, "hold", Hold::read);
+        this.notices = notices;
+    }
+
+    public boolean stopAll() {
+        return !on(Hold.ALL_SELLERS).isEmpty();
+    }
+
+    public boolean stop(String seller) {
+        return stopAll() || !on(seller).isEmpty();
+    }
+
+    Collection<Hold> on(String seller) {
+        return active.subMap(Saga.key(seller, ""), Saga.key(seller, "~")).values();
+    }
+
+    @Nullable
+    Hold find(String seller, String id) {
+        Hold hold = active.get(Saga.key(seller, id));
+        return hold != null ? hold : released.find(Saga.key(seller, id));
+    }
+
+    Reply place(FinanceCommand.PlaceHold asked, long nowMs) {
+        Hold known = find(asked.seller(), asked.id());
+        if (known != null) {
+            return known.reason().equals(asked.reason()) ? Reply.of(known) : Verdict.ID_REUSED;
+        }
+        if (on(asked.seller()).size() >= MAX_PER_SELLER || notices.isFull()) {
+            return Verdict.TOO_MANY_OPEN;
+        }
+        return change(new Hold(asked.seller(), asked.id(), asked.reason(), asked.keyName(), nowMs, false));
+    }
+
+    Reply release(String seller, String id) {
+        Hold known = find(seller, id);
+        if (known == null) {
+            return Verdict.NOT_FOUND;
+        }
+        return known.released() ? Reply.of(known) : change(known.release());
+    }
+
+    private Reply change(Hold hold) {
+        merge(hold);
+        if (hold.seller().equals(Hold.ALL_SELLERS)) {
+            notices.add(new FinanceCommand.CopyHold(hold));
+        }
+        return Reply.of(hold);
+    }
+
+    /** Copies may come in any order: a release always wins. */
+    Reply merge(Hold hold) {
+        String key = Saga.key(hold.seller(), hold.id());
+        if (released.find(key) == null) {
+            if (hold.released()) {
+                active.remove(key);
+                released.add(key, hold);
+            } else {
+                active.put(key, hold);
+            }
+        }
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(active.values(), Hold::write);
+    }
+
+    void load(Decoder in) {
+        in.list(Hold::read).forEach(hold -> active.put(Saga.key(hold.seller(), hold.id()), hold));
+    }
+}

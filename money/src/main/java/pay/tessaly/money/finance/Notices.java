@@ -1,0 +1,58 @@
+package pay.tessaly.money.finance;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * The home shard's outbox: commands that every ledger shard must get, in order. Each is committed with its cause, so no
+ * crash can leave a run or a hold on only some shards.
+ */
+public final class Notices implements Encodable {
+    /** Beyond this, only what ends a run or hold is added. */
+    private static final int MAX_WAITING = 1000;
+
+    private final ArrayDeque<FinanceCommand> waiting = new ArrayDeque<>();
+    private long delivered;
+
+    Notices() {}
+
+    void add(FinanceCommand command) {
+        waiting.add(command);
+    }
+
+    boolean isFull() {
+        return waiting.size() >= MAX_WAITING;
+    }
+
+    public @Nullable FinanceCommand next() {
+        return waiting.peek();
+    }
+
+    /** The number of {@link #next}. */
+    public long nextNumber() {
+        return delivered + 1;
+    }
+
+    Reply delivered(long number) {
+        if (number == nextNumber()) {
+            waiting.remove();
+            delivered++;
+        }
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(delivered).list(waiting, FinanceCommand::write);
+    }
+
+    void load(Decoder in) {
+        delivered = in.number();
+        waiting.addAll(in.list(FinanceCommand::read));
+    }
+}

@@ -1,0 +1,85 @@
+package pay.tessaly.money.finance;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Trail;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** The home shard's register of payout runs. */
+public final class Runs implements Encodable {
+    private static final int MAX_OPEN = 100;
+
+    private final Map<String, Run> open = new LinkedHashMap<>();
+    private final Filed<Run> finished;
+    private final Notices notices;
+    final Trail ids;
+
+    Runs(Archive archive, Notices notices) {
+        finished = new Filed<>(archive, "run", Run::read);
+        ids = Trail.named(archive, "runs");
+        this.notices = notices;
+    }
+
+    public Collection<Run> open() {
+        return Collections.unmodifiableCollection(open.values());
+    }
+
+    @Nullable
+    Run find(String id) {
+        Run run = open.get(id);
+        return run != null ? run : finished.find(id);
+    }
+
+    boolean isFull() {
+        return open.size() >= MAX_OPEN || notices.isFull();
+    }
+
+    Reply start(String id, Terms terms, String schedule, long nowMs) {
+        Run known = find(id);
+        if (known != null) {
+            return known.terms().equals(terms) ? Reply.of(known) : Verdict.ID_REUSED;
+        }
+        if (isFull()) {
+            return Verdict.TOO_MANY_OPEN;
+        }
+        Run run = new Run(id, terms, schedule, nowMs, false, 0, new Progress());
+        open.put(id, run);
+        ids.add(out -> out.text(id));
+        notices.add(new FinanceCommand.StartSweep(id, terms));
+        return Reply.of(run);
+    }
+
+    Reply cancel(String id) {
+        Run run = open.get(id);
+        if (run != null && !run.canceled()) {
+            open.put(id, run.cancel());
+            notices.add(new FinanceCommand.StopSweep(id));
+        }
+        return Finance.found(find(id));
+    }
+
+    Reply finish(String id, Progress summary, long nowMs) {
+        Run run = open.remove(id);
+        if (run != null) {
+            finished.add(id, run.finish(summary, nowMs));
+        }
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(open.values(), Run::write);
+    }
+
+    void load(Decoder in) {
+        in.list(Run::read).forEach(run -> open.put(run.id(), run));
+    }
+}

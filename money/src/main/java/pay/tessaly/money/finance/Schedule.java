@@ -1,0 +1,52 @@
+package pay.tessaly.money.finance;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** Starts a payout run at fixed intervals. */
+public record Schedule(String id, Plan plan, long nextAtMs, boolean stopped) implements Encodable {
+    /** Leaves room for the time in a run's id. */
+    public static final int MAX_ID_CHARS = 40;
+
+    private static final DateTimeFormatter IN_ID =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    /** @param firstAtMs 0 for one interval after the schedule is made */
+    public record Plan(Terms terms, long everyMs, long firstAtMs) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            terms.write(out);
+            out.number(everyMs).number(firstAtMs);
+        }
+
+        static Plan read(Decoder in) {
+            return new Plan(Terms.read(in), in.number(), in.number());
+        }
+    }
+
+    /** The same schedule, due at the first of its times that is after now. */
+    Schedule after(long nowMs) {
+        long intervals = Math.max(0, Math.floorDiv(nowMs - nextAtMs, plan.everyMs) + 1);
+        return new Schedule(id, plan, nextAtMs + intervals * plan.everyMs, stopped);
+    }
+
+    /** The id of the run for the time before {@code nextAtMs}. */
+    String lastRunId() {
+        return id + '-' + IN_ID.format(Instant.ofEpochMilli(nextAtMs - plan.everyMs));
+    }
+
+    @Override
+    public void write(Encoder out) {
+        plan.write(out.text(id));
+        out.number(nextAtMs).flag(stopped);
+    }
+
+    public static Schedule read(Decoder in) {
+        return new Schedule(in.text(), Plan.read(in), in.number(), in.flag());
+    }
+}

@@ -1,0 +1,88 @@
+package pay.tessaly.money.finance;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** The home shard's schedules. Times that pass in an outage, or while the last run goes on, make one run together. */
+public final class Schedules implements Encodable {
+    private static final int MAX_ACTIVE = 200;
+
+    private final Map<String, Schedule> active = new TreeMap<>();
+    private final Filed<Schedule> stopped;
+    private final Runs runs;
+
+    Schedules(Archive archive, Runs runs) {
+        stopped = new Filed<>(archive, "schedule", Schedule::read);
+        this.runs = runs;
+    }
+
+    Collection<Schedule> active() {
+        return active.values();
+    }
+
+    @Nullable
+    Schedule find(String id) {
+        Schedule schedule = active.get(id);
+        return schedule != null ? schedule : stopped.find(id);
+    }
+
+    Reply add(String id, Schedule.Plan plan, long nowMs) {
+        Schedule known = find(id);
+        if (known != null) {
+            return known.plan().equals(plan) ? Reply.of(known) : Verdict.ID_REUSED;
+        }
+        if (active.size() >= MAX_ACTIVE) {
+            return Verdict.TOO_MANY_OPEN;
+        }
+        Schedule schedule =
+                new Schedule(id, plan, plan.firstAtMs() == 0 ? nowMs : plan.firstAtMs(), false).after(nowMs);
+        active.put(id, schedule);
+        return Reply.of(schedule);
+    }
+
+    Reply stop(String id) {
+        Schedule schedule = active.remove(id);
+        if (schedule != null) {
+            stopped.add(id, new Schedule(id, schedule.plan(), schedule.nextAtMs(), true));
+        }
+        return Finance.found(find(id));
+    }
+
+    public boolean anyDue(long nowMs) {
+        return active.values().stream().anyMatch(schedule -> isDue(schedule, nowMs));
+    }
+
+    private boolean isDue(Schedule schedule, long nowMs) {
+        return nowMs >= schedule.nextAtMs()
+                && !runs.isFull()
+                && runs.open().stream().noneMatch(run -> run.schedule().equals(schedule.id()));
+    }
+
+    Reply startDue(long nowMs) {
+        for (Map.Entry<String, Schedule> each : active.entrySet()) {
+            if (isDue(each.getValue(), nowMs)) {
+                Schedule next = each.getValue().after(nowMs);
+                each.setValue(next);
+                runs.start(next.lastRunId(), next.plan().terms(), next.id(), nowMs);
+            }
+        }
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(active.values(), Schedule::write);
+    }
+
+    void load(Decoder in) {
+        in.list(Schedule::read).forEach(schedule -> active.put(schedule.id(), schedule));
+    }
+}

@@ -1,0 +1,24 @@
+package pay.tessaly.money.finance;
+
+import java.math.BigInteger;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** A number of sellers, and their amounts together. */
+public record Tally(long count, BigInteger amount) implements Encodable {
+    static final Tally ZERO = new Tally(0, BigInteger.ZERO);
+
+    Tally plus(Tally other) {
+        return new Tally(count + other.count, amount.add(other.amount));
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(count).bytes(amount.toByteArray());
+    }
+
+    static Tally read(Decoder in) {
+        return new Tally(in.number(), new BigInteger(in.bytes()));
+    }
+}

@@ -1,0 +1,43 @@
+package pay.tessaly.server.verify;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * The verifications that a ledger shard's leader has made, one at a time. They change nothing, so they are kept only in
+ * memory, and a new leader starts afresh when it is asked.
+ */
+public final class Verifier {
+    private static final int MAX_REMEMBERED = 16;
+
+    private final Lane lane;
+    private final int shard;
+    private final SequencedMap<List<Object>, Verification> byRequest = new LinkedHashMap<>();
+
+    public Verifier(Lane lane, int shard) {
+        this.lane = lane;
+        this.shard = shard;
+    }
+
+    /** Starts the verification unless it is known or another is running, and gives its findings so far. */
+    public Reply ask(String id, Head earlier) {
+        List<Object> request = List.of(id, earlier);
+        Verification verification = byRequest.get(request);
+        if (verification == null && byRequest.values().stream().allMatch(Verification::isOver)) {
+            if (byRequest.size() == MAX_REMEMBERED) {
+                byRequest.pollFirstEntry();
+            }
+            verification = new Verification(lane, shard, earlier);
+            byRequest.put(request, verification);
+            verification.start();
+        }
+        return Reply.of(verification == null ? Findings.WAITING : verification.findings());
+    }
+
+    public void end() {
+        byRequest.values().forEach(Verification::stop);
+    }
+}
