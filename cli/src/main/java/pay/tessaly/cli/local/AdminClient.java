@@ -3,11 +3,13 @@ package pay.tessaly.cli.local;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -25,7 +27,16 @@ public final class AdminClient {
     private final String key;
 
     /** A status of 0 means that no answer came. */
-    public record Answer(int status, String text) {
+    public record Answer(int status, String text, HttpHeaders headers) {
+        public Answer(int status, String text) {
+            this(status, text, HttpHeaders.of(Map.of(), (_, _) -> true));
+        }
+
+        /** Empty if there is none. */
+        public String header(String name) {
+            return headers.firstValue(name).orElse("");
+        }
+
         public boolean isOk() {
             return status == 200;
         }
@@ -77,7 +88,7 @@ public final class AdminClient {
                 .build();
         try {
             HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
-            return new Answer(response.statusCode(), response.body());
+            return new Answer(response.statusCode(), response.body(), response.headers());
         } catch (IOException e) {
             return new Answer(0, "no answer from " + url + " (" + e + ")");
         }

@@ -1,0 +1,103 @@
+package pay.tessaly.cli;
+
+import static pay.tessaly.cli.FinanceClient.fields;
+import static pay.tessaly.cli.FinanceClient.path;
+import static pay.tessaly.cli.FinanceClient.print;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "payout-run", description = "Pay every seller at once, now or on a schedule.")
+final class PayoutRunCommands {
+    private static final String RUN = "/v1/payout-runs/{}";
+    private static final String SCHEDULE = "/v1/payout-schedules/{}";
+    private static final int POLLS_PER_REPORT = 8;
+
+    /** Whom a run pays. */
+    static final class Terms {
+        @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
+        private String currency;
+
+        @Option(
+                names = "--minimum",
+                paramLabel = "MINOR_UNITS",
+                description = "Pay only balances above this. Default: 0.")
+        private long minimum;
+    }
+
+    @Command(description = "Start a run, follow it, and print its summary. The run goes on if this command is stopped.")
+    int start(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id, @Mixin Terms terms)
+            throws InterruptedException {
+        FinanceClient node = new FinanceClient(access);
+        JsonNode run = node.put(path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum));
+        for (int polls = 1; !run.has("finished_at"); polls++) {
+            FinanceClient.pause();
+            run = node.call("GET", path(RUN, id));
+            if (polls % POLLS_PER_REPORT == 0) {
+                System.err.printf(
+                        "%s of %s accounts examined, %s paid, %s pending%s%n",
+                        run.path("examined"),
+                        run.path("accounts"),
+                        run.at("/paid/count"),
+                        run.at("/pending/count"),
+                        run.path("on_hold").asBoolean(false) ? "; waiting, since all payouts are held" : "");
+            }
+        }
+        print(run);
+        return run.path("status").asString().equals("completed") ? 0 : 1;
+    }
+
+    @Command(description = "A run's progress or summary.")
+    void show(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
+        print(new FinanceClient(access).call("GET", path(RUN, id)));
+    }
+
+    @Command(description = "All runs, newest first: a line of JSON for each.")
+    void list(@Mixin NodeAccess access) throws InterruptedException {
+        new FinanceClient(access).printList("/v1/payout-runs", "runs");
+    }
+
+    @Command(description = "Start no more of a run's payouts. Those that are pending finish.")
+    void cancel(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
+        print(new FinanceClient(access).call("POST", path(RUN + "/cancel", id)));
+    }
+
+    @Command(description = "Start a run at fixed intervals.")
+    void schedule(
+            @Mixin NodeAccess access,
+            @Parameters(paramLabel = "ID") String id,
+            @Mixin Terms terms,
+            @Option(names = "--every-s", required = true, paramLabel = "SECONDS", description = "86400 is daily.")
+                    long everyS,
+            @Option(names = "--first-at", paramLabel = "TIME", description = "Default: one interval from now.")
+                    @Nullable
+                    String firstAt)
+            throws InterruptedException {
+        print(new FinanceClient(access)
+                .put(
+                        path(SCHEDULE, id),
+                        fields(
+                                "currency",
+                                terms.currency,
+                                "minimum",
+                                terms.minimum,
+                                "every_s",
+                                everyS,
+                                "first_at",
+                                firstAt)));
+    }
+
+    @Command(description = "The active schedules: a line of JSON for each.")
+    void schedules(@Mixin NodeAccess access) throws InterruptedException {
+        new FinanceClient(access).printList("/v1/payout-schedules", "schedules");
+    }
+
+    @Command(description = "Stop a schedule, for good.")
+    void unschedule(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
+        print(new FinanceClient(access).call("DELETE", path(SCHEDULE, id)));
+    }
+}

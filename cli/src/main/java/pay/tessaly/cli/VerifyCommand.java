@@ -1,0 +1,101 @@
+package pay.tessaly.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "verify",
+        description = "Recompute each ledger replica's hash chain and balances from its journal, and compare the "
+                + "replicas. Exits 0 only if all agree.")
+final class VerifyCommand implements Callable<Integer> {
+    private static final int HEADS_VERSION = 1;
+    private static final int POLLS_PER_REPORT = 20;
+    private static final String ROW = "%5s  %13s  %9s  %8s  %s%n";
+
+    @Mixin
+    private NodeAccess access;
+
+    @Option(names = "--save", paramLabel = "FILE", description = "If all is well, write the chains' heads here.")
+    private @Nullable Path save;
+
+    @Option(
+            names = "--since",
+            paramLabel = "FILE",
+            description = "Also check that the chains extend these saved heads.")
+    private @Nullable Path since;
+
+    @Override
+    public Integer call() throws InterruptedException, IOException {
+        JsonNode report = await(since == null ? Map.of() : Map.of("heads", savedHeads(since)));
+        System.out.printf(ROW, "SHARD", "ENTRIES", "ACCOUNTS", "REPLICAS", "HEAD");
+        for (JsonNode shard : report.path("shards")) {
+            System.out.printf(
+                    ROW,
+                    shard.path("ledger_shard"),
+                    shard.path("entries"),
+                    shard.path("accounts"),
+                    shard.path("replicas_checked"),
+                    shard.path("head").asString());
+            shard.path("faults").forEach(fault -> System.out.println("       FAULT: " + fault.asString()));
+        }
+        boolean passed = report.path("status").asString().equals("passed");
+        if (passed && save != null) {
+            Files.writeString(save, headsOf(report).toPrettyString());
+        }
+        System.out.println(passed ? "PASS" : "FAIL");
+        return passed ? 0 : 1;
+    }
+
+    private JsonNode await(Map<String, Object> body) throws InterruptedException {
+        FinanceClient node = new FinanceClient(access);
+        String path = "/v1/verifications/" + UUID.randomUUID();
+        for (int polls = 1; ; polls++) {
+            JsonNode report = node.put(path, body);
+            if (!report.path("status").asString().equals("running")) {
+                return report;
+            }
+            if (polls % POLLS_PER_REPORT == 0) {
+                long read = report.path("shards")
+                        .valueStream()
+                        .mapToLong(shard -> shard.path("entries_read").asLong())
+                        .sum();
+                System.err.printf("%,d entries read from the replicas%n", read);
+            }
+            FinanceClient.pause();
+        }
+    }
+
+    private static JsonNode headsOf(JsonNode report) {
+        ObjectNode file = JsonMapper.shared().createObjectNode().put("version", HEADS_VERSION);
+        ArrayNode heads = file.putArray("heads");
+        report.path("shards")
+                .forEach(shard -> heads.add(shard.asObject().deepCopy().retain("ledger_shard", "entries", "head")));
+        return file;
+    }
+
+    private static JsonNode savedHeads(Path file) throws IOException {
+        try {
+            JsonNode saved = JsonMapper.shared().readTree(Files.readAllBytes(file));
+            if (saved.path("version").asInt(0) == HEADS_VERSION && saved.has("heads")) {
+                return saved.path("heads");
+            }
+        } catch (JacksonException _) {
+            // Reported below.
+        }
+        throw new CommandFailure(file + " is not a version " + HEADS_VERSION + " file of heads, as --save writes it");
+    }
+}
