@@ -19,7 +19,7 @@ import pay.tessaly.cluster.store.ShardLog;
  * that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
  */
 final class RestartRule {
-    /** @param damaged whether the replica knows that it lacks data: it started empty, or has just been moved */
+    /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this seat, on this disk */
     record Report(long nonce, int term, LogPosition last, boolean damaged) implements Encodable {
         @Override
         public void write(Encoder out) {
@@ -34,16 +34,17 @@ final class RestartRule {
 
     private final ShardLog log;
     private final long nonce;
-    private final boolean startedDamaged;
+    private final int seat;
     private final Map<Integer, Report> reports = new TreeMap<>();
     private @Nullable LogPosition floor;
     private boolean reached;
     private boolean halted;
 
-    RestartRule(ShardLog log, long nonce, boolean moved) {
+    /** @param seat a number for the slot and its epoch, above 0 */
+    RestartRule(ShardLog log, long nonce, int seat) {
         this.log = log;
         this.nonce = nonce;
-        startedDamaged = moved || log.last().index() == 0;
+        this.seat = seat;
     }
 
     long nonce() {
@@ -55,7 +56,7 @@ final class RestartRule {
     }
 
     private boolean isDamaged() {
-        return startedDamaged && !hasReachedFloor();
+        return !hasReachedFloor() && log.filledSeat() != seat;
     }
 
     /** @param mayHaveLostData false while the cluster is being founded, or if the operator has accepted a loss */
@@ -67,18 +68,18 @@ final class RestartRule {
         if (reports.size() < Shard.SLOTS - 1) {
             return;
         }
-        long damagedPeers = mayHaveLostData
-                ? reports.values().stream().filter(Report::damaged).count()
-                : 0;
+        long damaged = reports.values().stream().filter(Report::damaged).count() + (isDamaged() ? 1 : 0);
+        boolean unsure = mayHaveLostData && damaged > 1;
         LogPosition furthest = reports.values().stream().map(Report::last).reduce(LogPosition.EMPTY, LogPosition::max);
         if (floor == null) {
-            halted = damagedPeers + (isDamaged() ? 1 : 0) > 1;
+            halted = unsure;
             if (!halted) {
                 reports.values().forEach(each -> log.raiseTerm(each.term));
                 floor = furthest;
             }
-        } else if (damagedPeers == 0 && furthest.isBefore(floor)) {
-            // The entry at the floor was never committed, and has been overwritten.
+        } else if (!unsure && furthest.isBefore(floor)) {
+            // The entry at the floor was never committed, and has been overwritten or lost with the only disk it was
+            // on.
             floor = furthest;
         }
     }
@@ -97,7 +98,10 @@ final class RestartRule {
     }
 
     boolean hasReachedFloor() {
-        reached = reached || (floor != null && !log.last().isBefore(floor));
+        if (!reached && floor != null && !log.last().isBefore(floor)) {
+            reached = true;
+            log.markFilled(seat);
+        }
         return reached;
     }
 

@@ -59,7 +59,7 @@ final class Voter implements Consensus.Owner {
         this.shardId = shard.id();
         this.slot = slot;
         epoch = shard.seats().get(slot).epoch();
-        rule = new RestartRule(log, lane.loop().random().nextLong(), log.epoch(slot) < epoch && epoch > 1);
+        rule = new RestartRule(log, lane.loop().random().nextLong(), epoch * Shard.SLOTS + slot);
     }
 
     boolean holds(Shard shard, int slotNow) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
@@ -34,6 +35,7 @@ public final class Router {
         final long holdMs;
         final long deadlineMs;
         final Consumer<Answer> reply;
+        Predicate<Answer.Ok> turnedDown = _ -> false;
         int slot = Shard.NO_SLOT;
         long resendAtMs;
         int sends;
@@ -75,6 +77,16 @@ public final class Router {
     /** Commits a command. The answer holds what applying it gave. */
     public void write(int shard, Encodable command, Consumer<Answer> reply) {
         route(start(Letter.Type.WRITE, shard, command, 0, reply));
+    }
+
+    /**
+     * For a command that the shard may turn down now and carry out later. While another copy of it is about, such an
+     * answer would be no promise, and becomes {@link Answer.Unknown}.
+     */
+    public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Consumer<Answer> reply) {
+        Call call = start(Letter.Type.WRITE, shard, command, 0, reply);
+        call.turnedDown = turnedDown;
+        route(call);
     }
 
     /** Asks a query that sees every write acknowledged before now. The shard may hold its answer for {@code holdMs}. */
@@ -132,9 +144,9 @@ public final class Router {
         }
         Answer answer = Answer.read(letter);
         switch (answer) {
-            case Answer.Ok _ -> {
+            case Answer.Ok ok -> {
                 calls.remove(call.id);
-                call.reply.accept(answer);
+                call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
             }
             case Answer.Refused _ -> {
                 call.undecided--;

@@ -17,10 +17,12 @@ final class LogState implements Encodable {
     static final int EPOCH = 1;
     static final int APPEND = 2;
     static final int TRUNCATE = 3;
+    static final int FILLED = 4;
 
     final int[] epochs = new int[Shard.SLOTS];
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
+    int filledSeat;
     LogPosition applied = LogPosition.EMPTY;
 
     /** How far the log was known to be committed when the node stopped. */
@@ -42,11 +44,14 @@ final class LogState implements Encodable {
         switch (type) {
             case TERM -> term = record.count();
             case EPOCH -> epochs[record.count()] = record.count();
+            case FILLED -> filledSeat = record.count();
             case TRUNCATE -> truncateFrom(record.number());
             case APPEND -> {
                 long committed = record.number();
+                int previousTerm = record.count();
                 LogItem item = LogItem.read(record);
-                if (item.position().index() == last().index() + 1) {
+                // Raft's own check. After a lost stretch of records it leaves an old log, never a spliced one.
+                if (last().equals(new LogPosition(previousTerm, item.position().index() - 1))) {
                     unapplied.add(item);
                     committedIndex = committed;
                 }
@@ -58,7 +63,7 @@ final class LogState implements Encodable {
     @Override
     public void write(Encoder out) {
         Arrays.stream(epochs).forEach(out::number);
-        applied.write(out.number(term));
+        applied.write(out.number(term).number(filledSeat));
         out.list(unapplied, LogItem::write);
     }
 
@@ -66,6 +71,7 @@ final class LogState implements Encodable {
         LogState state = new LogState();
         Arrays.setAll(state.epochs, _ -> in.count());
         state.term = in.count();
+        state.filledSeat = in.count();
         state.applied = LogPosition.read(in);
         state.unapplied.addAll(in.list(LogItem::read));
         return state;

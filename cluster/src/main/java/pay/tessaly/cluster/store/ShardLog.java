@@ -48,10 +48,22 @@ public final class ShardLog {
         }
     }
 
+    /** The last seat in which this log had caught up with its peers, or 0. */
+    public int filledSeat() {
+        return state.filledSeat;
+    }
+
+    public void markFilled(int seat) {
+        if (seat != state.filledSeat) {
+            state.filledSeat = seat;
+            write(start(LogState.FILLED).number(seat));
+        }
+    }
+
     public void append(LogItem item) {
         Invariant.check(item.position().index() == last().index() + 1, "a log has no gaps");
+        item.write(start(LogState.APPEND).number(state.applied.index()).number(last().term()));
         state.unapplied.add(item);
-        item.write(start(LogState.APPEND).number(state.applied.index()));
         write(record);
     }
 

@@ -113,7 +113,12 @@ public final class Exchange {
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
-        lane.router().write(shard.id(), command, answer -> run(() -> then.accept(open(answer))));
+        lane.router()
+                .write(
+                        shard.id(),
+                        command,
+                        ok -> ok.body().choice(Verdict.ALL) != Verdict.OK,
+                        answer -> run(() -> then.accept(open(answer))));
     }
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */
