@@ -5,11 +5,15 @@ public final class HashRange {
     private HashRange() {}
 
     public static int of(String id, int ranges) {
+        return (int) Math.unsignedMultiplyHigh(hash(id), ranges);
+    }
+
+    public static long hash(String id) {
         long hash = 0;
         for (int i = 0; i < id.length(); i++) {
             hash = (hash + id.charAt(i)) * 0x9E3779B97F4A7C15L;
             hash ^= hash >>> 29;
         }
-        return (int) Math.unsignedMultiplyHigh(hash * 0xD6E8FEB86659FD93L, ranges);
+        return hash * 0xD6E8FEB86659FD93L;
     }
 }

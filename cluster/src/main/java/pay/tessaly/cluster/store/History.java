@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,9 @@ final class History implements Archive {
     private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
 
     /** Keys that the index doesn't have yet: those since the last checkpoint, and those that it is adding now. */
-    private Object2LongOpenHashMap<String> recent = new Object2LongOpenHashMap<>();
+    private RecentKeys recent = new RecentKeys(0, this::read);
 
-    private Object2LongOpenHashMap<String> beingIndexed = new Object2LongOpenHashMap<>();
+    private RecentKeys beingIndexed = new RecentKeys(0, this::read);
 
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
@@ -52,14 +51,12 @@ final class History implements Archive {
 
     @Override
     public @Nullable Item find(String key) {
-        long position = recent.getOrDefault(key, Disk.Index.MISSING);
-        if (position == Disk.Index.MISSING) {
-            position = beingIndexed.getOrDefault(key, Disk.Index.MISSING);
+        Item item = recent.find(key);
+        if (item == null) {
+            item = beingIndexed.find(key);
         }
-        if (position == Disk.Index.MISSING) {
-            position = stored.index.find(key);
-        }
-        return position == Disk.Index.MISSING ? null : read(position);
+        long position = item == null ? stored.index.find(key) : Disk.Index.MISSING;
+        return position == Disk.Index.MISSING ? item : read(position);
     }
 
     @Override
@@ -129,10 +126,10 @@ final class History implements Archive {
 
     void startIndexing() {
         beingIndexed = recent;
-        recent = new Object2LongOpenHashMap<>(recent.size());
+        recent = new RecentKeys(recent.size(), this::read);
     }
 
     void finishIndexing() {
-        beingIndexed = new Object2LongOpenHashMap<>();
+        beingIndexed = new RecentKeys(0, this::read);
     }
 }

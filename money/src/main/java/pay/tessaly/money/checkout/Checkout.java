@@ -105,7 +105,7 @@ public final class Checkout implements Saga {
     }
 
     Verdict expire(Context context) {
-        if (isOverdue(context.nowMs())) {
+        if (context.nowMs() >= dueMs()) {
             giveUp(Reason.TIMED_OUT);
             advance(context);
         }
@@ -132,13 +132,12 @@ public final class Checkout implements Saga {
         return true;
     }
 
-    /** The ledger has acknowledged one of this checkout's entries. Returns whether it was the last. */
-    boolean posted(Context context) {
+    /** The ledger has acknowledged one of this checkout's entries. */
+    void posted(Context context) {
         unposted--;
         if (unposted == 0) {
             advance(context);
         }
-        return unposted == 0;
     }
 
     private void giveUp(Reason why) {
@@ -200,8 +199,14 @@ public final class Checkout implements Saga {
         context.post(new Entry(kind, sold.seller(), order.currency(), sold.split(), id, "", step.operation()));
     }
 
-    public boolean isOverdue(long nowMs) {
-        return nowMs >= deadlineMs && phase.isUndecided();
+    @Override
+    public long dueMs() {
+        return phase.isUndecided() ? deadlineMs : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean mayBePacked() {
+        return phase != Phase.POSTING;
     }
 
     @Override

@@ -3,7 +3,9 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -78,9 +80,8 @@ public final class Orchestrator implements Book {
     private void posted(Entry entry, Context context) {
         if (entry.transfer().isEmpty()) {
             Checkout checkout = requireNonNull(checkouts.findOpen(entry.checkout()));
-            if (checkout.posted(context)) {
-                checkouts.changed(checkout, context.effects());
-            }
+            checkout.posted(context);
+            checkouts.changed(checkout, context.effects());
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted()) {
@@ -129,6 +130,15 @@ public final class Orchestrator implements Book {
 
     public Collection<Checkout> openCheckouts() {
         return checkouts.open();
+    }
+
+    public List<String> overdueCheckouts(long nowMs) {
+        return checkouts.due(nowMs);
+    }
+
+    /** The checkouts that wait only for the ledger. */
+    public Stream<Checkout> postingCheckouts() {
+        return checkouts.active();
     }
 
     public Outbox outbox() {

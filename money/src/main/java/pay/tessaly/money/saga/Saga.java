@@ -14,6 +14,16 @@ public interface Saga extends Encodable, Reply {
 
     boolean isFinal();
 
+    /** Whether it will be left alone for a while. If so, each look-up gives a new copy. */
+    default boolean mayBePacked() {
+        return false;
+    }
+
+    /** When it times out, by the wall clock. */
+    default long dueMs() {
+        return Long.MAX_VALUE;
+    }
+
     /** Lists the calls that await an outcome. A new leader finds its work this way. */
     void forEachOpenCall(Consumer<GatewayCall> action);
 

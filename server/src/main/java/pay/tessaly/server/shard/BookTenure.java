@@ -36,7 +36,7 @@ abstract class BookTenure implements Tenure, Effects {
         this.leader = leader;
         this.book = book;
         Lane lane = site.lane();
-        watches = new Watches(lane.loop());
+        watches = new Watches(lane.loop(), book);
         driver = new Driver(
                 site.desk(),
                 lane.loop(),
@@ -82,7 +82,7 @@ abstract class BookTenure implements Tenure, Effects {
     public void read(Decoder in, Consumer<Answer> reply) {
         Query query = Query.read(in);
         if (query instanceof Query.Find find) {
-            watches.answer(find, book.find(find.key()), reply);
+            watches.answer(find, reply);
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             site.desk().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));

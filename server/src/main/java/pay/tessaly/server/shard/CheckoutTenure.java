@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
-import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.Reply;
@@ -19,7 +18,7 @@ final class CheckoutTenure extends BookTenure {
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
-    private static final long EXPIRE_EVERY_MS = 500;
+    private static final long EXPIRE_EVERY_MS = 1000;
 
     private final Orchestrator orchestrator;
     private final OutboxRelay relay;
@@ -39,8 +38,8 @@ final class CheckoutTenure extends BookTenure {
         readings.add(Metric.OUTBOX_ENTRIES, orchestrator.outbox().size());
         readings.add(
                 Metric.OUTBOX_LAG,
-                orchestrator.openCheckouts().stream()
-                        .filter(checkout -> checkout.phase() == Checkout.Phase.POSTING)
+                orchestrator
+                        .postingCheckouts()
                         .mapToLong(checkout -> wallMs - checkout.changedAtMs())
                         .reduce(0, Math::max));
     }
@@ -83,11 +82,8 @@ final class CheckoutTenure extends BookTenure {
         Loop loop = site.lane().loop();
         if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {
             nextExpiryMs = loop.nowMs() + EXPIRE_EVERY_MS;
-            long wallMs = loop.wallMs();
-            for (Checkout checkout : orchestrator.openCheckouts()) {
-                if (checkout.isOverdue(wallMs)) {
-                    leader.propose(new CheckoutCommand.Signal(checkout.key(), CheckoutCommand.Action.EXPIRE));
-                }
+            for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
+                leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
             }
         }
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -7,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
@@ -18,17 +20,20 @@ import pay.tessaly.money.saga.Verdict;
 final class Watches {
     private static final int MAX_WATCHES = 50_000;
 
-    private record Watch(Saga saga, Query.Until until, long deadlineMs, Consumer<Answer> reply) {}
+    private record Watch(String key, Query.Until until, long deadlineMs, Consumer<Answer> reply) {}
 
     private final Loop loop;
     private final Map<String, List<Watch>> byKey = new LinkedHashMap<>();
+    private final Book book;
     private int count;
 
-    Watches(Loop loop) {
+    Watches(Loop loop, Book book) {
+        this.book = book;
         this.loop = loop;
     }
 
-    void answer(Query.Find query, @Nullable Saga saga, Consumer<Answer> reply) {
+    void answer(Query.Find query, Consumer<Answer> reply) {
+        Saga saga = book.find(query.key());
         if (saga == null || query.until().holdsFor(saga)) {
             reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
         } else if (count >= MAX_WATCHES) {
@@ -36,7 +41,7 @@ final class Watches {
         } else {
             count++;
             byKey.computeIfAbsent(query.key(), _ -> new ArrayList<>(1))
-                    .add(new Watch(saga, query.until(), loop.nowMs() + query.holdMs(), reply));
+                    .add(new Watch(query.key(), query.until(), loop.nowMs() + query.holdMs(), reply));
         }
     }
 
@@ -59,7 +64,7 @@ final class Watches {
             if (due.test(watch)) {
                 each.remove();
                 count--;
-                watch.reply.accept(Answer.ok(watch.saga::writeReply));
+                watch.reply.accept(Answer.ok(requireNonNull(book.find(watch.key))::writeReply));
             }
         }
         return watches.isEmpty();
