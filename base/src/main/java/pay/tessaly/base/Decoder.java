@@ -112,6 +112,11 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, skip(remaining()), end);
     }
 
+    public void copyRest(Encoder out) {
+        int length = remaining();
+        out.raw(buffer, skip(length), length);
+    }
+
     public int remaining() {
         return end - offset;
     }

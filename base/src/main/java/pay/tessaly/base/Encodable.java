@@ -5,7 +5,7 @@ public interface Encodable {
     void write(Encoder out);
 
     default byte[] toBytes() {
-        Encoder out = new Encoder(256);
+        Encoder out = new Encoder();
         write(out);
         return out.toBytes();
     }

@@ -44,7 +44,18 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        return bytes(value.getBytes(UTF_8));
+        // Nearly all text here is ASCII, which needs no array of its own.
+        int start = size;
+        int length = value.length();
+        number(length).reserve(length);
+        int seen = 0;
+        for (int i = 0; i < length; i++) {
+            char next = value.charAt(i);
+            buffer[size + i] = (byte) next;
+            seen |= next;
+        }
+        size = seen < 0x80 ? size + length : start;
+        return seen < 0x80 ? this : bytes(value.getBytes(UTF_8));
     }
 
     public Encoder bytes(byte[] value) {

@@ -1,12 +1,12 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Service;
@@ -16,15 +16,15 @@ final class Batch {
     private static final int FULL_BYTES = 256 << 10;
 
     final long startedMs;
-    private final Encoder commands = new Encoder(1024);
+    private final Encoder commands = new Encoder(256);
     private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
 
     Batch(long startedMs) {
         this.startedMs = startedMs;
     }
 
-    void add(Encodable command, @Nullable Consumer<Answer> reply) {
-        commands.bytes(command.toBytes());
+    void add(Encoder command, @Nullable Consumer<Answer> reply) {
+        commands.bytes(command);
         replies.add(reply);
     }
 
@@ -33,7 +33,10 @@ final class Batch {
     }
 
     byte[] seal(long timeMs) {
-        return new Encoder(commands.size() + 10).number(timeMs).raw(commands).toBytes();
+        Encoder time = new Encoder(16).number(timeMs);
+        byte[] sealed = Arrays.copyOf(time.array(), time.size() + commands.size());
+        System.arraycopy(commands.array(), 0, sealed, time.size(), commands.size());
+        return sealed;
     }
 
     void answerAll(Answer answer) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
@@ -38,6 +39,7 @@ final class Leadership implements Leader {
     private final Executor guard;
     private final Tenure tenure;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private final Encoder scratch = new Encoder();
     private List<Read> reads = new ArrayList<>();
     private @Nullable Round inFlight;
     private long confirmedMs;
@@ -63,8 +65,7 @@ final class Leadership implements Leader {
                 ? Answer.overloaded("the shard's queue of writes is full")
                 : tenure.refusal(command.fork());
         if (refusal == null) {
-            byte[] bytes = command.rest();
-            enqueue(out -> out.raw(bytes, 0, bytes.length), reply);
+            enqueue(command::copyRest, reply);
         } else {
             reply.accept(refusal);
         }
@@ -88,7 +89,8 @@ final class Leadership implements Leader {
         if (batches.isEmpty() || batches.getLast().isFull()) {
             batches.add(new Batch(loop.nowMs()));
         }
-        batches.getLast().add(command, reply);
+        command.write(scratch.clear());
+        batches.getLast().add(scratch, reply);
         sendSoon();
     }
 

@@ -13,7 +13,7 @@ import pay.tessaly.cluster.host.Disk;
 /** A shard's archive as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements Archive {
     private static final int BLOCK_BYTES = 128 << 10;
-    private static final int USUAL_RECORD_BYTES = 512;
+    private static final int USUAL_RECORD_BYTES = 448;
 
     private record Block(long start, Encoder bytes) {}
 

@@ -40,6 +40,7 @@ public final class Wal {
     private final Map<Integer, Long> neededFrom = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<Run> unwritten = new ArrayList<>();
+    private @Nullable Encoder spare;
     private long end;
     private boolean writing;
 
@@ -104,9 +105,9 @@ public final class Wal {
             end = (segmentOf(end) + 1) << OFFSET_BITS;
         }
         if (offsetOf(end) == 0) {
-            unwritten.add(new Run(end, Format.LOG.header()));
+            unwritten.add(new Run(end, takeBuffer().raw(Format.LOG.header())));
         } else if (unwritten.isEmpty()) {
-            unwritten.add(new Run(end, new Encoder(2 * record.size())));
+            unwritten.add(new Run(end, takeBuffer()));
         }
         Run run = unwritten.getLast();
         end = run.position + run.bytes.checked(record).size();
@@ -115,6 +116,12 @@ public final class Wal {
             writer.execute(this::write);
         }
         return end;
+    }
+
+    private Encoder takeBuffer() {
+        Encoder buffer = spare == null ? new Encoder() : spare.clear();
+        spare = null;
+        return buffer;
     }
 
     boolean isDurable(long position) {
@@ -173,6 +180,7 @@ public final class Wal {
         List<Waiter> done = new ArrayList<>();
         synchronized (this) {
             durable = upTo;
+            spare = runs.getFirst().bytes;
             waiters.removeIf(waiter -> waiter.position <= upTo && done.add(waiter));
             writing = !unwritten.isEmpty();
             if (writing) {

@@ -1,5 +1,6 @@
 package pay.tessaly.server.json;
 
+import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -9,7 +10,6 @@ import pay.tessaly.base.MalformedException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -30,7 +30,8 @@ public final class Json {
 
     /** An object with the fields that the writer gives it. */
     public static byte[] object(Consumer<JsonGenerator> fields) {
-        ByteArrayBuilder bytes = new ByteArrayBuilder();
+        // The generator has a buffer of its own, so a small object arrives here in one piece.
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
         try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
             fields.accept(json.writeStartObject());
             json.writeEndObject();
