@@ -18,6 +18,7 @@
     <module>gateway</module>
     <module>load</module>
     <module>simulation</module>
+    <module>client</module>
     <module>cli</module>
   </modules>
 
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>pay.tessaly</groupId>
         <artifactId>tessaly-load</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

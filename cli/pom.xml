@@ -26,6 +26,10 @@
       <artifactId>tessaly-load</artifactId>
     </dependency>
     <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>net.logstash.logback</groupId>
       <artifactId>logstash-logback-encoder</artifactId>
       <scope>runtime</scope>

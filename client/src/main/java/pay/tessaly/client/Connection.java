@@ -1,0 +1,177 @@
+package pay.tessaly.client;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
+import pay.tessaly.client.TessalyException.OutcomeUnknown;
+import pay.tessaly.client.TessalyException.Rejected;
+import pay.tessaly.client.TessalyException.Unavailable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends any call of the API, and repeats the very same bytes at one node after another until the answer is definite.
+ * Threads may share it. An interrupted write has an unknown outcome.
+ */
+public final class Connection implements AutoCloseable {
+    /** Shorter than an attempt's timeout, so that a node which can't be reached is known to have got nothing. */
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A long wait is made in parts, so that a node which has gone silent is soon noticed. */
+    private static final Duration MAX_HOLD = Duration.ofSeconds(3);
+
+    private final Nodes nodes;
+    private final String key;
+    private final Retries retries;
+    private final HttpClient http;
+
+    public Connection(List<URI> urls, String key, Retries retries) {
+        this(urls, key, retries, HttpClient.newBuilder());
+    }
+
+    /** @param http may carry an {@code SSLContext} that trusts a private authority, or a proxy */
+    public Connection(List<URI> urls, String key, Retries retries, HttpClient.Builder http) {
+        // The JDK's own complaint about a bad header would quote the key.
+        if (!key.matches("[!-~]([ -~]*[!-~])?")) {
+            throw new IllegalArgumentException("the key must be printable ASCII, with no white space around it");
+        }
+        this.nodes = new Nodes(urls);
+        this.key = key;
+        this.retries = retries;
+        this.http = http.version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(CONNECT_TIMEOUT)
+                .build();
+    }
+
+    /** Returns a 2xx answer. An empty {@code json} sends no body. */
+    public Reply send(String method, String target, String json) throws TessalyException, InterruptedException {
+        return send(method, target, json, Duration.ZERO, retries.deadline());
+    }
+
+    /**
+     * Sends a call about the checkout, refund or payout at {@code path}, and then follows it for as long as
+     * {@code wait} says. Once the call has succeeded, no later failure becomes an error.
+     *
+     * @param action follows the path in the call itself, as {@code /cancel} does; it may be empty
+     */
+    public JsonNode sendAndWait(String method, String path, String action, String json, Wait wait)
+            throws TessalyException, InterruptedException {
+        long endNanos = System.nanoTime() + wait.limit().toNanos();
+        // A hold must leave time for its answer, or a saved write would end as unknown.
+        Duration hold = min(min(wait.limit(), MAX_HOLD), retries.deadline().dividedBy(2));
+        JsonNode latest = send(method, path + action + wait.query(hold), json, hold, retries.deadline())
+                .json();
+        while (!wait.isOverAt(latest.path("status").asString(""))
+                && until(endNanos).toMillis() > 0) {
+            Duration left = until(endNanos);
+            hold = min(left, MAX_HOLD);
+            try {
+                latest = send("GET", path + wait.query(hold), "", hold, left.plus(retries.attemptTimeout()))
+                        .json();
+            } catch (TessalyException savedAllTheSame) {
+                break;
+            }
+            // An overloaded node answers without holding, and mustn't be asked again at once.
+            if (!wait.isOverAt(latest.path("status").asString(""))) {
+                Thread.sleep(min(retries.firstPause(), until(endNanos)));
+            }
+        }
+        return latest;
+    }
+
+    private Reply send(String method, String target, String json, Duration hold, Duration deadline)
+            throws TessalyException, InterruptedException {
+        long endNanos = System.nanoTime() + deadline.toNanos();
+        boolean isWrite = !method.equals("GET");
+        boolean mayBeSaved = false;
+        int unreachableInARow = 0;
+        for (int failures = 1; ; failures++) {
+            String node = nodes.next();
+            Duration retryAfter = Duration.ZERO;
+            IOException cause = null;
+            String why;
+            try {
+                Reply reply = attempt(
+                        method,
+                        node + target,
+                        json,
+                        min(retries.attemptTimeout().plus(hold), until(endNanos)));
+                if (reply.isSuccess()) {
+                    return reply;
+                }
+                why = reply.detail();
+                if (!reply.isRetriable()) {
+                    throw mayBeSaved && !reply.refusesEveryCopy() ? new OutcomeUnknown(why, null) : new Rejected(reply);
+                }
+                mayBeSaved |= isWrite && !reply.savedNothing();
+                retryAfter = reply.retryAfter();
+                unreachableInARow = 0;
+            } catch (IOException e) {
+                cause = e;
+                boolean neverSent = e instanceof ConnectException
+                        || e instanceof HttpConnectTimeoutException
+                        || e instanceof SSLHandshakeException;
+                why = (neverSent ? "can't connect to " : "no answer from ")
+                        + node
+                        + (e.getMessage() == null ? "" : " (" + e.getMessage() + ")");
+                mayBeSaved |= isWrite && !neverSent;
+                unreachableInARow = neverSent ? unreachableInARow + 1 : 0;
+            }
+            nodes.failed(node);
+            Duration pause = retries.pause(failures, retryAfter);
+            // An attempt with no time to finish could only turn "saved nothing" into "unknown".
+            if (pause.plus(hold).plus(retries.firstPause()).compareTo(until(endNanos)) >= 0
+                    || (!retries.outlastsOutage() && unreachableInARow >= nodes.count())) {
+                throw mayBeSaved ? new OutcomeUnknown(why, cause) : new Unavailable(why, cause);
+            }
+            Thread.sleep(pause);
+        }
+    }
+
+    /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
+    private Reply attempt(String method, String url, String json, Duration timeout)
+            throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+                .header("Authorization", "Bearer " + key)
+                .header("Content-Type", "application/json")
+                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
+                .build();
+        CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request, BodyHandlers.ofString());
+        try {
+            HttpResponse<String> response = answer.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return new Reply(response.statusCode(), response.body(), response.headers());
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("silent for " + timeout.toMillis() + " ms");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        } finally {
+            answer.cancel(true);
+        }
+    }
+
+    private static Duration until(long nanos) {
+        return Duration.ofNanos(Math.max(0, nanos - System.nanoTime()));
+    }
+
+    private static Duration min(Duration one, Duration other) {
+        return one.compareTo(other) <= 0 ? one : other;
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+}

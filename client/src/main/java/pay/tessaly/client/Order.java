@@ -1,0 +1,50 @@
+package pay.tessaly.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a checkout asks for.
+ *
+ * @param paymentMethod the gateway's token, never a card number
+ */
+public record Order(
+        String shopper, String currency, String paymentMethod, List<Leg> legs, Capture capture, long timeoutS) {
+    public static final long DEFAULT_TIMEOUT_S = 900;
+
+    /** One seller's part, in minor units. The amount includes the tax, and the seller earns it less fee and tax. */
+    public record Leg(String seller, long amount, long fee, long tax) {}
+
+    public enum Capture {
+        AUTOMATIC,
+        MANUAL
+    }
+
+    public Order {
+        legs = List.copyOf(legs);
+    }
+
+    public Order(String shopper, String currency, String paymentMethod, List<Leg> legs) {
+        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S);
+    }
+
+    /** The checkout stays authorized until it is captured or canceled. */
+    public Order withManualCapture() {
+        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS);
+    }
+
+    /** The checkout is compensated if its captures aren't all confirmed by then. */
+    public Order withTimeout(Duration timeout) {
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds());
+    }
+
+    public String toJson() {
+        return Tessaly.JSON.writeValueAsString(this);
+    }
+
+    /** Leaves the token out, so that it can't reach a log. */
+    @Override
+    public String toString() {
+        return "Order[shopper=" + shopper + ", currency=" + currency + ", legs=" + legs + "]";
+    }
+}

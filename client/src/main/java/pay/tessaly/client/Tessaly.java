@@ -1,0 +1,85 @@
+package pay.tessaly.client;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Checkouts, refunds, payouts and balances. Make one and share it between threads.
+ *
+ * <p>The caller chooses each id and should save it before the call, since the id is what makes a repeat safe. A
+ * declined payment is no exception: it is a result, with its status and reason.
+ */
+public final class Tessaly implements AutoCloseable {
+    static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    private final Connection connection;
+
+    public Tessaly(List<URI> nodes, String key) {
+        this(new Connection(nodes, key, Retries.DEFAULT));
+    }
+
+    public Tessaly(Connection connection) {
+        this.connection = connection;
+    }
+
+    public Checkout createCheckout(String id, Order order, Wait wait) throws TessalyException, InterruptedException {
+        return call("PUT", Paths.checkout(id), "", order.toJson(), wait, Checkout.class);
+    }
+
+    public Checkout getCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("GET", Paths.checkout(id), "", "", wait, Checkout.class);
+    }
+
+    public Checkout captureCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("POST", Paths.checkout(id), "/capture", "", wait, Checkout.class);
+    }
+
+    public Checkout cancelCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("POST", Paths.checkout(id), "/cancel", "", wait, Checkout.class);
+    }
+
+    public Refund createRefund(String checkout, String id, String seller, long amount, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = JSON.writeValueAsString(Map.of("seller", seller, "amount", amount));
+        return call("PUT", Paths.refund(checkout, id), "", body, wait, Refund.class);
+    }
+
+    public Refund getRefund(String checkout, String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("GET", Paths.refund(checkout, id), "", "", wait, Refund.class);
+    }
+
+    public Payout createPayout(String seller, String id, String currency, long amount, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = JSON.writeValueAsString(Map.of("currency", currency, "amount", amount));
+        return call("PUT", Paths.payout(seller, id), "", body, wait, Payout.class);
+    }
+
+    public Payout getPayout(String seller, String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("GET", Paths.payout(seller, id), "", "", wait, Payout.class);
+    }
+
+    /** @param account such as {@code seller:s-17:payable} or {@code platform:fees} */
+    public Balance getBalance(String account, String currency) throws TessalyException, InterruptedException {
+        return JSON.readValue(
+                connection.send("GET", Paths.account(account, currency), "").text(), Balance.class);
+    }
+
+    private <T> T call(String method, String path, String action, String body, Wait wait, Class<T> type)
+            throws TessalyException, InterruptedException {
+        return JSON.treeToValue(connection.sendAndWait(method, path, action, body, wait), type);
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+}

@@ -1,0 +1,48 @@
+package pay.tessaly.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A call that didn't succeed. Each kind asks something different of the caller. */
+public abstract sealed class TessalyException extends Exception {
+    private TessalyException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+
+    /** The request is wrong or conflicts, and saved nothing. Sending it again won't help. */
+    public static final class Rejected extends TessalyException {
+        private final int status;
+        private final String code;
+
+        Rejected(Reply reply) {
+            super(reply.detail(), null);
+            status = reply.status();
+            code = reply.json().path("code").asString("");
+        }
+
+        public int status() {
+            return status;
+        }
+
+        /** Such as {@code id_reused} or {@code not_found}. */
+        public String code() {
+            return code;
+        }
+    }
+
+    /** No node took the request in time. This call saved nothing and never will. */
+    public static final class Unavailable extends TessalyException {
+        Unavailable(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+
+    /**
+     * The write may have been saved, or may still be. Repeat it later with the same id and fields. Never treat it as
+     * failed, and never try a new id: that can charge twice. A 404 from a read proves nothing either.
+     */
+    public static final class OutcomeUnknown extends TessalyException {
+        OutcomeUnknown(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+}

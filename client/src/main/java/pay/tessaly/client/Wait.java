@@ -1,0 +1,37 @@
+package pay.tessaly.client;
+
+import java.time.Duration;
+import java.util.Set;
+
+/** How long a call waits for its checkout, refund or payout to get further. When the time is up, it returns it as it is. */
+public record Wait(Duration limit, boolean endsWhenAuthorized) {
+    /** Returns as soon as the request is saved. */
+    public static final Wait NONE = untilFinal(Duration.ZERO);
+
+    private static final Set<String> OPEN = Set.of("pending", "authorized", "compensating");
+
+    public Wait {
+        if (limit.isNegative()) {
+            throw new IllegalArgumentException("a wait can't be negative");
+        }
+    }
+
+    public static Wait untilFinal(Duration limit) {
+        return new Wait(limit, false);
+    }
+
+    /** For a checkout: until it has left {@code pending}. */
+    public static Wait untilAuthorized(Duration limit) {
+        return new Wait(limit, true);
+    }
+
+    public boolean isOverAt(String status) {
+        return endsWhenAuthorized ? !status.equals("pending") : !OPEN.contains(status);
+    }
+
+    String query(Duration hold) {
+        return hold.isZero()
+                ? ""
+                : "?wait=" + hold.toMillis() / 1000.0 + (endsWhenAuthorized ? "&until=authorized" : "");
+    }
+}
