@@ -51,11 +51,14 @@ final class BenchCommand implements Callable<Integer> {
                     "Keep data and logs in this new folder. Otherwise they go under TMPDIR or /var/tmp, and are deleted.")
     private @Nullable Path keep;
 
+    @Option(names = "--tls", description = "Use TLS on every connection: clients, nodes and the gateway.")
+    private boolean tls;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
-        Bench bench = new Bench(workload, base, shards.shape(nodes), cpus.pinTools(), keep);
+        Bench bench = new Bench(workload, base, shards.shape(nodes), cpus.pinTools(), keep, tls);
         if (json != null) {
             prepare(json);
         }

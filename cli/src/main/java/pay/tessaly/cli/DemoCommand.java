@@ -29,7 +29,7 @@ final class DemoCommand implements Callable<Integer> {
                 checked against the ledger and the gateway's own record.
 
                 """, Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
-        Report report = new Bench(workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep)
+        Report report = new Bench(workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep, false)
                 .run()
                 .report();
         report.print(System.out);

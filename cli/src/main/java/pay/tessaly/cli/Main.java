@@ -1,9 +1,11 @@
 package pay.tessaly.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.gateway.GatewayCommand;
+import pay.tessaly.http.Trust;
 import pay.tessaly.load.LoadCommand;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -33,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             PayoutRunCommands.class,
             PayoutHoldCommands.class,
             VerifyCommand.class,
+            CertsCommand.class,
             KeysCommand.class,
             RotateWebhookSecretCommand.class,
             IntakeCommand.Pause.class,
@@ -42,10 +45,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        trustAuthority();
         System.exit(new CommandLine(new Main())
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
                 .execute(arguments));
+    }
+
+    private static void trustAuthority() {
+        String file = System.getenv(Trust.VARIABLE);
+        try {
+            if (file != null && !file.isEmpty()) {
+                Trust.add(Path.of(file));
+            }
+        } catch (IllegalArgumentException unreadable) {
+            System.err.println("tpay: " + Trust.VARIABLE + ": " + unreadable.getMessage());
+            System.exit(1);
+        }
     }
 
     private static int explain(Exception failure, CommandLine command) throws Exception {

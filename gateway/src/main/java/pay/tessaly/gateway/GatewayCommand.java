@@ -3,12 +3,15 @@ package pay.tessaly.gateway;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.gateway.rules.Preset;
+import pay.tessaly.http.Identity;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +46,9 @@ public final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--weather", description = "The first weather: healthy, slow, flaky, duplicating or silent.")
     private String weather = "healthy";
 
+    @Option(names = "--tls", paramLabel = "DIR", description = "Serve TLS with this folder from `tpay certs`.")
+    private @Nullable Path tls;
+
     @Override
     public Integer call() throws InterruptedException {
         InetSocketAddress address;
@@ -54,7 +60,12 @@ public final class GatewayCommand implements Callable<Integer> {
             address = address();
             var schedule = new Schedule(List.of(Preset.named(weather).weather()), 1, null, keyTtlS(), seed, callbacks);
             server = new GatewayServer(
-                    address, threads, secret("TPAY_GATEWAY_KEY"), secret("TPAY_WEBHOOK_SECRET"), schedule);
+                    address,
+                    tls == null ? null : new Identity(tls).forHttp(),
+                    threads,
+                    secret("TPAY_GATEWAY_KEY"),
+                    secret("TPAY_WEBHOOK_SECRET"),
+                    schedule);
         } catch (IllegalArgumentException | UncheckedIOException e) {
             spec.commandLine().getErr().println("tpay gateway: " + e.getMessage());
             return CommandLine.ExitCode.USAGE;

@@ -1,10 +1,12 @@
 package pay.tessaly.gateway;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.gateway.rules.SimulatedGateway;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.HttpServer;
@@ -18,13 +20,23 @@ public final class GatewayServer implements AutoCloseable {
     private final HttpServer server;
 
     public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
+        this(address, null, threads, key, webhookSecret, schedule);
+    }
+
+    GatewayServer(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            int threads,
+            String key,
+            String webhookSecret,
+            Schedule schedule) {
         // Ids don't follow the seed: several processes, and one that was restarted, must never issue the same id.
         var gateway = new SimulatedGateway(key, webhookSecret, new SecureRandom().nextLong(), STRIPES);
         WallClock clock = WallClock.start();
         gateway.schedule(schedule, clock.nowUs());
         loops = EventLoops.create("gateway", threads);
         try {
-            server = HttpServer.start(loops, address, null, loop -> gateway.handler(new LoopSurroundings(loop, clock)));
+            server = HttpServer.start(loops, address, tls, loop -> gateway.handler(new LoopSurroundings(loop, clock)));
         } catch (UncheckedIOException e) {
             stopLoops();
             throw e;

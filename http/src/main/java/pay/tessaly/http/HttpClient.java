@@ -3,16 +3,12 @@ package pay.tessaly.http;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +51,7 @@ public final class HttpClient implements AutoCloseable {
         this(loop, base, tls, Protocol.HTTP_2);
     }
 
-    /** @param tls for an https URL: from {@link Tls#forClient}, or null to trust the JDK's authorities */
+    /** @param tls for an https URL: from {@link Tls#forClient}, or null for {@link Trust}'s authorities */
     public HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol) {
         Origin origin = Origin.of(base);
         this.loop = loop;
@@ -214,10 +210,6 @@ public final class HttpClient implements AutoCloseable {
     }
 
     private static SslContext orStandardTrust(@Nullable SslContext tls, Protocol protocol) {
-        try {
-            return tls != null ? tls : Tls.forClient(SslContextBuilder.forClient(), protocol);
-        } catch (SSLException e) {
-            throw new UncheckedIOException(new IOException("Can't load the JDK's certificate authorities", e));
-        }
+        return tls != null ? tls : Trust.forClient(protocol);
     }
 }

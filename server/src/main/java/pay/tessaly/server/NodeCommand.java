@@ -2,6 +2,7 @@ package pay.tessaly.server;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.Node;
@@ -23,7 +25,9 @@ import pay.tessaly.cluster.store.Format;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
+import pay.tessaly.http.Identity;
 import pay.tessaly.server.gateway.HttpGateway;
+import pay.tessaly.server.metrics.Metric;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -59,13 +63,18 @@ public final class NodeCommand implements Callable<Integer> {
 
     private Node start() {
         ServerConfig config = options.config();
-        InetSocketAddress http = options.local(options.http);
-        InetSocketAddress listen = options.local(options.listen);
+        Identity clients = options.towardsClients();
+        Identity peers = options.towardsPeers();
+        InetSocketAddress http = options.local(options.http, clients);
+        InetSocketAddress listen = options.local(options.listen, peers);
+        SslContext httpTls = clients == null ? null : clients.forHttp();
+        PeerNetwork.Tls peerTls =
+                peers == null ? null : new PeerNetwork.Tls(peers.forAcceptingPeers(), peers.forDiallingPeers());
         EventLoopGroup group = EventLoops.create("lane", options.loops);
         List<EventLoop> loops = new ArrayList<>();
         group.forEach(loop -> loops.add((EventLoop) loop));
-        PeerNetwork network =
-                new PeerNetwork(loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"));
+        PeerNetwork network = new PeerNetwork(
+                loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), peerTls);
         Host host = new Host(
                 loops.stream().<Loop>map(NettyLoop::new).toList(),
                 network,
@@ -78,8 +87,10 @@ public final class NodeCommand implements Callable<Integer> {
                 lane -> options.gateways.stream()
                         .map(url -> endpoint(loops.get(lane), url))
                         .toList());
+        watchExpiry(server, clients, "clients");
+        watchExpiry(server, peers, "nodes");
         network.listen(group, listen, server.node()::receive);
-        HttpServer.start(group, http, null, loop -> server.handler(loops.indexOf(loop)));
+        HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",
@@ -88,6 +99,16 @@ public final class NodeCommand implements Callable<Integer> {
                 options.listen,
                 options.loops);
         return server.node();
+    }
+
+    private static void watchExpiry(Server server, @Nullable Identity identity, String shownTo) {
+        if (identity != null) {
+            long expiryS = identity.expiry().getEpochSecond();
+            server.meters()
+                    .lanes()
+                    .getFirst()
+                    .watch(readings -> readings.add(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiryS, shownTo));
+        }
     }
 
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url) {

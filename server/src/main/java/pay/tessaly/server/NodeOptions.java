@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.gateway.GatewayDesk;
@@ -84,6 +85,20 @@ final class NodeOptions {
             description = "What it hosts (default: ${DEFAULT-VALUE}).")
     List<String> roles;
 
+    @Option(
+            names = "--tls",
+            paramLabel = "DIR",
+            description = "This node's folder from `tpay certs`: TLS for clients, and mutual TLS between nodes.")
+    @Nullable
+    Path tls;
+
+    @Option(
+            names = "--http-tls",
+            paramLabel = "DIR",
+            description = "Another tls.crt and tls.key to show to clients (default: --tls).")
+    @Nullable
+    Path httpTls;
+
     @Option(names = "--insecure", description = "Allow plain text on an address other than loopback.")
     boolean insecure;
 
@@ -104,6 +119,9 @@ final class NodeOptions {
         gateways.forEach(url -> require(
                 url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
                 "--gateway must be an http or https URL, not " + url));
+        gateways.forEach(url -> require(
+                insecure || "https".equals(url.getScheme()) || isLoopback(new InetSocketAddress(url.getHost(), 0)),
+                "--gateway " + url + " would carry plain text over the network; use https, or pass --insecure"));
         String address = advertise == null ? listen : advertise;
         require(
                 !Set.of("0.0.0.0", "[::]").contains(PeerNetwork.parse(address).getHostString()),
@@ -121,14 +139,28 @@ final class NodeOptions {
     }
 
     /** An address to listen on. */
-    InetSocketAddress local(String address) {
+    InetSocketAddress local(String address, @Nullable Identity identity) {
         InetSocketAddress written = PeerNetwork.parse(address);
         InetSocketAddress resolved = new InetSocketAddress(written.getHostString(), written.getPort());
         require(!resolved.isUnresolved(), "the host of " + address + " is unknown");
         require(
-                insecure || resolved.getAddress().isLoopbackAddress(),
-                address + " would carry plain text over the network; use TLS, or pass --insecure");
+                insecure || identity != null || isLoopback(resolved),
+                address + " would carry plain text over the network; use --tls, or pass --insecure");
         return resolved;
+    }
+
+    private static boolean isLoopback(InetSocketAddress address) {
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
+    @Nullable
+    Identity towardsPeers() {
+        return tls == null ? null : new Identity(tls);
+    }
+
+    @Nullable
+    Identity towardsClients() {
+        return httpTls == null ? towardsPeers() : new Identity(httpTls);
     }
 
     private long keyTtlMs() {

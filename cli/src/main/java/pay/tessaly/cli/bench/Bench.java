@@ -27,7 +27,8 @@ public record Bench(
         double base,
         Shape shape,
         @Nullable CpuSet nodeCpus,
-        @Nullable Path keep) {
+        @Nullable Path keep,
+        boolean tls) {
     private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -71,7 +72,7 @@ public record Bench(
     public Result run() throws IOException, InterruptedException {
         Secrets secrets = Secrets.fresh();
         try (RunFolder folder = RunFolder.create(keep)) {
-            LocalCluster cluster = new LocalCluster(spec(folder.path(), secrets));
+            LocalCluster cluster = new LocalCluster(spec(folder.path(), secrets), tls);
             OnInterrupt.close(cluster, folder);
             UsageSampler usage = new UsageSampler(cluster);
             FaultPlayer faults = new FaultPlayer(workload, cluster, usage);

@@ -8,8 +8,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import pay.tessaly.http.Trust;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,10 +25,9 @@ import tools.jackson.databind.node.MissingNode;
 /** Blocking calls to one node, for commands that operate a cluster. */
 public final class AdminClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(TIMEOUT)
-            .build();
+
+    /** A client keeps the trust that it was made with, and {@link Trust#add} may come later. */
+    private static final Map<SSLContext, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private final URI url;
     private final String key;
@@ -87,10 +93,31 @@ public final class AdminClient {
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
                 .build();
         try {
-            HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
+            HttpResponse<String> response = http().send(request, BodyHandlers.ofString());
             return new Answer(response.statusCode(), response.body(), response.headers());
         } catch (IOException e) {
+            if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(CertificateException.class::isInstance)) {
+                throw new CommandFailure(
+                        "TLS with " + url + " failed; if its authority is private, set " + Trust.VARIABLE
+                                + " to its ca.crt (" + e.getMessage() + ")",
+                        e);
+            }
             return new Answer(0, "no answer from " + url + " (" + e + ")");
+        }
+    }
+
+    private static HttpClient http() {
+        try {
+            return CLIENTS.computeIfAbsent(
+                    SSLContext.getDefault(),
+                    trust -> HttpClient.newBuilder()
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .sslContext(trust)
+                            .connectTimeout(TIMEOUT)
+                            .build());
+        } catch (GeneralSecurityException impossible) {
+            throw new IllegalStateException(impossible);
         }
     }
 }

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.http.Trust;
 
 /** A simulated gateway and some nodes, each a process of its own that dies with this one. */
 public final class LocalCluster implements Closeable {
@@ -27,6 +30,7 @@ public final class LocalCluster implements Closeable {
     private static final int SEED_NODES = 3;
 
     private final Spec spec;
+    private final @Nullable Authority authority;
     private final Child gateway;
     private final List<LocalNode> nodes;
     private final @Nullable Relays relays;
@@ -50,10 +54,19 @@ public final class LocalCluster implements Closeable {
 
     /** Starts no process yet. */
     public LocalCluster(Spec spec) throws IOException {
+        this(spec, false);
+    }
+
+    /** With {@code tls}, every connection uses it, and this process comes to trust the cluster's authority. */
+    public LocalCluster(Spec spec, boolean tls) throws IOException {
         this.spec = spec;
         Files.createDirectories(spec.folder());
+        authority = tls ? new Authority(spec.folder().resolve("certs")) : null;
+        if (authority != null) {
+            Trust.add(authority.certificateFile());
+        }
         nodes = IntStream.range(0, spec.shape().nodes()).mapToObj(this::node).toList();
-        gateway = new Child("gateway", gatewayArguments(), spec.secrets().environment(), null, log("gateway"));
+        gateway = child("gateway", gatewayArguments(), spec.secrets().environment(), null);
         relays = spec.relayed()
                 ? new Relays(
                         spec.ports(),
@@ -154,7 +167,21 @@ public final class LocalCluster implements Closeable {
         }
         CpuSet allCpus = spec.nodeCpus();
         CpuSet cpus = allCpus == null ? null : allCpus.share(index, spec.shape().nodes());
-        return new LocalNode(new Child(name, arguments, environment, cpus, log(name)), url(ports.http(index)), data);
+        return new LocalNode(child(name, arguments, environment, cpus), url(ports.http(index)), data);
+    }
+
+    private Child child(String name, List<String> arguments, Map<String, String> environment, @Nullable CpuSet cpus) {
+        List<String> allArguments = new ArrayList<>(arguments);
+        Map<String, String> variables = new HashMap<>(environment);
+        if (authority != null) {
+            try {
+                allArguments.add("--tls=" + authority.issue(name, List.of(Ports.HOST), Duration.ofDays(365)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            variables.put(Trust.VARIABLE, authority.certificateFile().toString());
+        }
+        return new Child(name, allArguments, variables, cpus, log(name));
     }
 
     private String advertised(int node) {
@@ -174,7 +201,7 @@ public final class LocalCluster implements Closeable {
         return IntStream.range(0, count).mapToObj(item).map(Object::toString).collect(joining(","));
     }
 
-    private static URI url(int port) {
-        return URI.create("http://" + Ports.address(port));
+    private URI url(int port) {
+        return URI.create((authority == null ? "http://" : "https://") + Ports.address(port));
     }
 }

@@ -6,14 +6,19 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
@@ -29,6 +34,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final AtomicLong LOGGED_SECOND = new AtomicLong();
     private static final int PROTOCOL_VERSION = 1;
     private static final long TIMEOUT_S = 10;
 
@@ -84,8 +90,18 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
-            LOG.warn("the node at {} is turned away: {}", context.channel().remoteAddress(), cause.getMessage());
+        Throwable reason = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+        long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+        if ((reason instanceof SSLException || !(reason instanceof IOException))
+                && LOGGED_SECOND.getAndSet(second) != second) {
+            // A TLS library's message may quote the bytes that it couldn't read.
+            String why = reason instanceof NotSslRecordException ? "it doesn't use TLS" : reason.getMessage();
+            LOG.warn(
+                    "the node at {} is turned away: {}",
+                    context.channel().remoteAddress(),
+                    reason instanceof TooLongFrameException
+                            ? "it isn't a node, or it uses TLS and this node doesn't"
+                            : why);
         }
         context.close();
     }

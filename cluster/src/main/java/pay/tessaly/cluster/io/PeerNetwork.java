@@ -20,6 +20,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,9 @@ public final class PeerNetwork implements Network {
 
     private static final int MAX_PACKETS_WHILE_DIALLING = 64;
 
+    /** Beyond it the oldest is closed, so silent connections can neither use up the sockets nor keep a peer out. */
+    static final int MAX_STRANGERS = 2048;
+
     private static final class Link {
         final List<byte[]> waiting = new ArrayList<>();
 
@@ -63,12 +68,21 @@ public final class PeerNetwork implements Network {
         Channel proven;
     }
 
+    /** Mutual TLS. The handshake over the cluster's secret still follows. */
+    public record Tls(SslContext accepting, SslContext dialling) {}
+
     private final List<EventLoop> loops;
+    private final @Nullable Tls tls;
+
+    /** Accepted connections that have yet to prove themselves, oldest first. */
+    private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
+
     private final String ownAddress;
     private final SecretKeySpec secret;
     private final List<Map<String, Link>> linksByLoop;
 
-    public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret) {
+    public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Tls tls) {
+        this.tls = tls;
         this.loops = loops;
         this.ownAddress = ownAddress;
         this.secret = new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256");
@@ -90,7 +104,8 @@ public final class PeerNetwork implements Network {
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(pipeline(false, (channel, from) -> {
+                .childHandler(pipeline(null, (channel, from) -> {
+                    forget(channel);
                     channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
                     channel.pipeline().addLast(new Packets(packet -> receiver.accept(from, packet)));
                 }))
@@ -124,7 +139,7 @@ public final class PeerNetwork implements Network {
                 .option(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
-                .handler(pipeline(true, (channel, _) -> {
+                .handler(pipeline(parse(address), (channel, _) -> {
                     channel.pipeline().addLast(new Packets(_ -> channel.close()));
                     link.proven = channel;
                     link.waiting.forEach(packet -> send(loop, address, packet));
@@ -138,10 +153,25 @@ public final class PeerNetwork implements Network {
         return link;
     }
 
-    private ChannelInitializer<Channel> pipeline(boolean dialled, BiConsumer<Channel, String> onProven) {
+    private ChannelInitializer<Channel> pipeline(
+            @Nullable InetSocketAddress peer, BiConsumer<Channel, String> onProven) {
+        boolean dialled = peer != null;
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                if (!dialled) {
+                    admit(channel);
+                }
+                if (tls != null) {
+                    channel.pipeline()
+                            .addLast(
+                                    peer == null
+                                            ? tls.accepting.newHandler(channel.alloc())
+                                            : tls.dialling.newHandler(
+                                                    channel.alloc(),
+                                                    peer.getHostString().replaceAll("[\\[\\]]", ""),
+                                                    peer.getPort()));
+                }
                 channel.pipeline()
                         .addLast(
                                 new IdleStateHandler(0, 0, dialled ? IDLE_S : 2 * IDLE_S),
@@ -150,6 +180,18 @@ public final class PeerNetwork implements Network {
                         .addLast(new Handshake(secret, ownAddress, dialled, onProven));
             }
         };
+    }
+
+    private synchronized void admit(Channel channel) {
+        strangers.add(channel);
+        channel.closeFuture().addListener(_ -> forget(channel));
+        if (strangers.size() > MAX_STRANGERS) {
+            strangers.removeFirst().close();
+        }
+    }
+
+    private synchronized void forget(Channel channel) {
+        strangers.remove(channel);
     }
 
     private static LengthFieldBasedFrameDecoder frames(int maxBytes) {

@@ -56,6 +56,8 @@ public final class Meters {
 
     public Meters(Loop loop) {
         log = new EventLog(loop);
+        // Prometheus misses the first rise of a series that didn't exist before.
+        refusals.put(new Refusal(503, "other"), 0L);
     }
 
     public EventLog log() {

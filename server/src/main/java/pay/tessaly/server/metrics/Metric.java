@@ -20,7 +20,8 @@ public enum Metric {
     SHARDS_LED(Type.GAUGE, "Shards that this node leads.", "kind"),
     LEADERLESS_SHARDS(Type.SHARED, "Shards of which this node knows no live leader."),
     INTAKE_PAUSED(Type.SHARED, "1 while new work of this kind is refused.", "kind"),
-    DISK_FREE_BYTES(Type.GAUGE, "Free space on the data folder's disk. New work is refused below 512 MiB.");
+    DISK_FREE_BYTES(Type.GAUGE, "Free space on the data folder's disk. New work is refused below 512 MiB."),
+    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS(Type.GAUGE, "When a certificate of this node expires.", "shown_to");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -1,0 +1,50 @@
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'tpay_http_requests_total{status="200"}', values: '0+6000x200'}
+      - {series: 'tpay_gateway_calls_total{result="succeeded"}', values: '0+600x200'}
+      - {series: 'up{job="tpay"}', values: '1+0x200'}
+      - {series: 'tpay_leaderless_shards', values: '0+0x200'}
+      - {series: 'tpay_replicas{state="halted"}', values: '0+0x200'}
+      - {series: 'tpay_replicas{state="loading"}', values: '0+0x200'}
+      - {series: 'tpay_refusals_total{cause="the ledger is behind"}', values: '0+0x200'}
+      - {series: 'tpay_http_requests_total{status="500"}', values: '0+0x200'}
+      - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="0.512"}', values: '0+0x200'}
+      - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="+Inf"}', values: '0+0x200'}
+      - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+0x200'}
+      - {series: 'tpay_unknown_outcome_age_seconds', values: '3+0x200'}
+      - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
+      - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
+      - {series: 'tpay_intake_paused{kind="checkouts"}', values: '0+0x200'}
+      - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '30000000+0x200'}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
+        eval_time: 90m
+        exp_samples:
+          - value: 0
+  - name: every alert fires on its fault
+    interval: 1m
+    input_series:
+      - {series: 'tpay_http_requests_total{status="200"}', values: '0+6000x200'}
+      - {series: 'tpay_gateway_calls_total{result="succeeded"}', values: '0+600x200'}
+      - {series: 'up{job="tpay"}', values: '0+0x200'}
+      - {series: 'tpay_leaderless_shards', values: '2+0x200'}
+      - {series: 'tpay_replicas{state="halted"}', values: '1+0x200'}
+      - {series: 'tpay_replicas{state="loading"}', values: '1+0x200'}
+      - {series: 'tpay_refusals_total{cause="the ledger is behind"}', values: '0+600x200'}
+      - {series: 'tpay_http_requests_total{status="500"}', values: '0+1x200'}
+      - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="0.512"}', values: '0+60x200'}
+      - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="+Inf"}', values: '0+60x200'}
+      - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+600x200'}
+      - {series: 'tpay_unknown_outcome_age_seconds', values: '300+0x200'}
+      - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
+      - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
+      - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
+      - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '86400+0x200'}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
+        eval_time: 90m
+        exp_samples:
+          - value: 13

@@ -1,0 +1,120 @@
+# Prometheus rules for one cluster, scraped as the job "tpay". Test with: promtool test rules alerts-test.yml
+groups:
+  - name: tessaly-pay
+    rules:
+      - alert: NodeDown
+        expr: 'up{job="tpay"} == 0'
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: '{{ $labels.instance }} does not answer'
+          runbook: docs/runbook.md#nodedown
+
+      - alert: ShardWithoutLeader
+        expr: 'max(tpay_leaderless_shards) > 0'
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: '{{ $value }} shards have no leader'
+          runbook: docs/runbook.md#shardwithoutleader
+
+      - alert: ReplicaHalted
+        expr: 'tpay_replicas{state="halted"} > 0'
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: '{{ $labels.instance }} has a halted replica'
+          runbook: docs/runbook.md#replicahalted
+
+      - alert: ReplicaBehind
+        expr: 'tpay_replicas{state=~"loading|waiting_for_peers|catching_up"} > 0'
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: '{{ $labels.instance }} has replicas that are {{ $labels.state }}'
+          runbook: docs/runbook.md#replicabehind
+
+      - alert: RequestsRefused
+        expr: 'sum by (cause) (rate(tpay_refusals_total{cause!~".* paused"}[2m])) / scalar(sum(rate(tpay_http_requests_total[2m]))) > 0.01'
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: 'Over 1% of requests are refused: {{ $labels.cause }}'
+          runbook: docs/runbook.md#requestsrefused
+
+      - alert: RequestsFailing
+        expr: 'sum by (instance) (rate(tpay_http_requests_total{status="500"}[5m])) > 0'
+        for: 1m
+        labels:
+          severity: ticket
+        annotations:
+          summary: '{{ $labels.instance }} answers with 500'
+          runbook: docs/runbook.md#requestsfailing
+
+      - alert: CheckoutsSlow
+        expr: 'histogram_quantile(0.99, sum by (le) (rate(tpay_http_request_duration_seconds_bucket{method="PUT",route=~"/v1/checkouts/.*"}[5m]))) > 0.25'
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'Saving a checkout takes over 250 ms at the 99th percentile'
+          runbook: docs/runbook.md#checkoutsslow
+
+      - alert: GatewayFailing
+        expr: 'sum(rate(tpay_gateway_calls_total{result=~"error|no_answer|throttled"}[2m])) / sum(rate(tpay_gateway_calls_total[2m])) > 0.1'
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: 'Over 10% of gateway calls fail'
+          runbook: docs/runbook.md#gatewayfailing
+
+      - alert: OutcomeUnknownTooLong
+        expr: 'max(tpay_unknown_outcome_age_seconds) > 120'
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: 'A payment has had no definite answer for {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#outcomeunknowntoolong
+
+      - alert: OutboxBehind
+        expr: 'max(tpay_outbox_lag_seconds) > 10'
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: 'Captured checkouts have waited {{ $value | humanizeDuration }} for the ledger'
+          runbook: docs/runbook.md#outboxbehind
+
+      - alert: DiskFilling
+        expr: 'tpay_disk_free_bytes < 5 * 2^30 or predict_linear(tpay_disk_free_bytes[1h], 6 * 3600) < 0'
+        for: 10m
+        labels:
+          severity: page
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is nearly full, or will be in six hours'
+          runbook: docs/runbook.md#diskfilling
+
+      - alert: IntakePaused
+        expr: 'max by (kind) (tpay_intake_paused) > 0'
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'New {{ $labels.kind }} have been paused for half an hour'
+          runbook: docs/runbook.md#intakepaused
+
+      - alert: CertificateExpiring
+        expr: 'tpay_certificate_expiry_timestamp_seconds - time() < 21 * 86400'
+        for: 1h
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'A certificate of {{ $labels.instance }} expires within three weeks'
+          runbook: docs/runbook.md#certificateexpiring
