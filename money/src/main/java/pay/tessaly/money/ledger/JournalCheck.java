@@ -2,6 +2,7 @@ package pay.tessaly.money.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ public final class JournalCheck {
     private final Balances balances = new Balances();
     private final Map<Long, String> heads = new TreeMap<>();
     private final List<String> faults = new ArrayList<>();
+    private final Map<Long, Long> dayStarts = new TreeMap<>();
+    private final Map<String, Long> dayRecords = new HashMap<>();
     private @Nullable SellerAccounts markerDue;
     private long lastPostedAtMs;
     private boolean chainBroken;
@@ -70,6 +73,9 @@ public final class JournalCheck {
         chain.add(out -> out.raw(bytes, 0, bytes.length));
         noteHead();
         PostedEntry posted = PostedEntry.read(new Decoder(bytes));
+        if (Days.of(posted.postedAtMs()) > Days.of(lastPostedAtMs)) {
+            startDay(Days.of(posted.postedAtMs()), item);
+        }
         SellerAccounts accounts =
                 balances.findOrOpen(posted.entry().seller(), posted.entry().currency());
         if (posted.backBytes() != accounts.backBytesFrom(item.position()) || posted.postedAtMs() < lastPostedAtMs) {
@@ -78,6 +84,14 @@ public final class JournalCheck {
         lastPostedAtMs = posted.postedAtMs();
         accounts.post(posted.entry(), item.position());
         markerDue = accounts.isAtMarker() ? accounts : null;
+    }
+
+    private void startDay(long day, Archive.Item firstEntry) {
+        if (!dayRecords.keySet().equals(balances.byCurrency().keySet())) {
+            fault(firstEntry, "is a day's first entry, but doesn't follow the totals of each currency");
+        }
+        dayStarts.put(day, dayRecords.values().stream().reduce(firstEntry.position(), Math::min));
+        dayRecords.clear();
     }
 
     private void noteHead() {
@@ -105,7 +119,9 @@ public final class JournalCheck {
     }
 
     private void checkDay(Archive.Item item) {
-        Totals totals = balances.byCurrency().get(item.value().text());
+        String currency = item.value().text();
+        dayRecords.put(currency, item.position());
+        Totals totals = balances.byCurrency().get(currency);
         if (totals == null || !isSame(totals, Totals.ofAllAccounts().load(item.value()))) {
             fault(item, "has a day's totals that don't match the entries before it");
         }
@@ -132,7 +148,9 @@ public final class JournalCheck {
         if (!isSame(chain, Journal.readChain(image))) {
             fault("the head of the chain doesn't match the entries");
         }
-        Days.readStarts(image);
+        if (!Days.readStarts(image).equals(dayStarts)) {
+            fault("the list of days doesn't match the entries");
+        }
         Map<String, Totals> live = new TreeMap<>();
         Journal.addTotals(image, live);
         if (!isSame(out -> Journal.writeTotals(live, out), out -> Journal.writeTotals(balances.byCurrency(), out))) {

@@ -16,6 +16,8 @@ import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.money.statement.Span;
 
 /**
  * Prints what a sale's entry costs one replica, on a real history file and index, with no Raft or network. The
@@ -27,9 +29,12 @@ final class JournalCostBenchmark {
     private static final int ROUND_ENTRIES = 1_000_000;
     private static final int ROUNDS = 10;
     private static final int WARM_UP_ROUNDS = 3;
+    private static final int PAGES = 2000;
+    private static final long START_MS = 1_800_000_000_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private long entries;
+    private long nowMs = START_MS;
 
     public static void main(String[] arguments) throws IOException {
         new JournalCostBenchmark().run(Path.of(arguments[0]));
@@ -47,7 +52,7 @@ final class JournalCostBenchmark {
                     .limit(ROUND_ENTRIES / BATCH_ENTRIES)
                     .toList();
             long start = threadNs();
-            commands.forEach(command -> ledger.apply(new Decoder(command), 1_800_000_000_000L, Effects.NONE));
+            commands.forEach(command -> ledger.apply(new Decoder(command), nowMs++, Effects.NONE));
             long posted = threadNs();
             history.flush();
             history.startIndexing();
@@ -66,6 +71,18 @@ final class JournalCostBenchmark {
                 history.end() / (double) entries,
                 bytesIn(folder.resolve("shard/index")) / (double) entries,
                 ledger.toBytes().length);
+        timePages(ledger);
+    }
+
+    /** Pages of 100 entries of the busiest seller, from random times. */
+    private void timePages(Ledger ledger) {
+        long start = 0;
+        for (int page = -PAGES; page < PAGES; page++) {
+            start = page == 0 ? threadNs() : start;
+            Span times = new Span(random.nextLong(START_MS, nowMs), Long.MAX_VALUE);
+            new LedgerQuery.StatementPage("s-0", "USD", times, Span.UNSET, Span.UNSET, 100, false).answer(ledger);
+        }
+        System.out.printf("a page: %d us%n", (threadNs() - start) / PAGES / 1000);
     }
 
     /** The fifth power of a uniform number is close to Zipf's law with an exponent of 0.8. */

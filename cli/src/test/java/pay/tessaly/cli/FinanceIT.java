@@ -1,0 +1,284 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import tools.jackson.databind.JsonNode;
+
+/** The finance team's calls and commands, on one cluster. Each test keeps to a currency of its own. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class FinanceIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final Secrets secrets = Secrets.fresh();
+    private Path folder;
+    private LocalCluster cluster;
+    private AdminClient node;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException, InterruptedException {
+        folder = temporary;
+        cluster = new LocalCluster(LocalCluster.Spec.plain(folder, Ports.random(3), secrets));
+        cluster.start();
+        node = cluster.admin(cluster.nodes().getFirst());
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        List<String> crashes = cluster.crashes();
+        cluster.close();
+        assertThat(crashes).isEmpty();
+    }
+
+    @Test
+    void aRunPaysEachSellerOnceThoughANodeIsKilled() throws Exception {
+        for (int cart = 0; cart < 40; cart++) {
+            int first = cart * 50;
+            sell(
+                    "run" + cart,
+                    "USD",
+                    IntStream.range(first, first + 50)
+                            .mapToObj(each -> "r" + each)
+                            .toList());
+        }
+        tpay(0, "payout-hold", "place", "kyc", "--seller=r7", "--reason=papers missing");
+        call("PUT", "/v1/sellers/r8/payouts/early?wait=30", "{'currency':'USD','amount':800}");
+        assertThat(call("PUT", "/v1/sellers/r7/payouts/direct", "{'currency':'USD','amount':1}")
+                        .path("reason")
+                        .asString())
+                .isEqualTo("held");
+
+        weather("{\"latency_ms\": {\"p50\": 1000, \"p99\": 1500}}");
+        call("PUT", "/v1/payout-runs/june", "{'currency':'USD','minimum':30}");
+        await("/v1/payout-runs/june", run -> run.at("/pending/count").asInt(0) > 0);
+        var victim = cluster.nodes().getLast().process();
+        victim.kill();
+        weather("{\"preset\": \"healthy\"}");
+        victim.start();
+        tpay(0, "payout-run", "start", "june", "--currency=usd", "--minimum=30");
+
+        JsonNode run = get("/v1/payout-runs/june");
+        assertThat(run.path("paid")).hasToString("{\"count\":1998,\"amount\":" + 1998 * 830 + "}");
+        assertThat(run.path("held")).hasToString("{\"count\":1,\"amount\":830}");
+        assertThat(get("/v1/accounts/gateway:clearing?currency=USD")
+                        .path("credits")
+                        .asLong())
+                .isEqualTo(1998 * 830 + 800);
+        assertThat(get("/v1/sellers/r9/payouts").path("payouts").findValuesAsString("id"))
+                .containsExactly("run-june");
+        assertThat(send("PUT", "/v1/payout-runs/june", "{'currency':'USD'}").status())
+                .isEqualTo(409);
+        assertThat(tpay(0, "payout-run", "list")).contains("\"id\":\"june\",\"status\":\"completed\"");
+        assertThat(tpay(0, "verify")).endsWith("PASS\n");
+    }
+
+    @Test
+    void aScheduledRunWaitsForAHoldOnAll() throws Exception {
+        sell("scheduled", "CHF", List.of("k1", "k2", "k3"));
+        call("PUT", "/v1/payout-holds/freeze", "{'reason':'an audit'}");
+        tpay(0, "payout-run", "schedule", "often", "--currency=CHF", "--every-s=1");
+        JsonNode newest =
+                await("/v1/payout-runs?limit=1", page -> page.at("/runs/0").has("schedule"));
+        String run = "/v1/payout-runs/" + newest.at("/runs/0/id").asString();
+        call("DELETE", "/v1/payout-schedules/often", "");
+        assertThat(get(run).path("on_hold").asBoolean()).isTrue();
+        assertThat(get("/v1/sellers/k1/balances").at("/balances/0/payable").asLong())
+                .isEqualTo(830);
+
+        tpay(0, "payout-hold", "release", "freeze", "--all");
+        assertThat(await(run, each -> each.has("finished_at")).at("/paid/count").asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void racingRemittancesTakeNoMoreThanIsHeld() throws Exception {
+        sell("taxed", "GBP", IntStream.range(0, 10).mapToObj(each -> "t" + each).toList());
+        List<Thread> racers = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            String path = "/v1/tax-remittances/race" + i;
+            racers.add(Thread.startVirtualThread(() -> call("PUT", path, "{'currency':'GBP','amount':300}")));
+        }
+        for (Thread racer : racers) {
+            racer.join();
+        }
+
+        assertThat(get("/v1/tax-remittances").findValuesAsString("status"))
+                .hasSize(6)
+                .filteredOn("posted"::equals)
+                .hasSize(2);
+        assertThat(tpay(1, "ledger", "remit-tax", "over", "--currency=GBP", "--amount=101"))
+                .contains("exceeds_held");
+        tpay(0, "ledger", "remit-tax", "rest", "--currency=GBP", "--amount=100");
+        assertThat(get("/v1/accounts/platform:tax?currency=GBP").path("balance").asLong())
+                .isZero();
+        assertThat(get("/v1/accounts/platform:tax_remitted?currency=GBP")
+                        .path("balance")
+                        .asLong())
+                .isEqualTo(700);
+        assertThat(get("/v1/accounts/gateway:clearing?currency=GBP")
+                        .path("credits")
+                        .asLong())
+                .isZero();
+    }
+
+    @Test
+    void aStatementShowsSalesRefundsAndAdjustments() throws Exception {
+        sell("007", "EUR", List.of("shop", "other"));
+        call("PUT", "/v1/checkouts/007/refunds/half?wait=30", "{'seller':'shop','amount':500}");
+        String[] adjust = {
+            "ledger",
+            "adjust",
+            "shop",
+            "fix",
+            "--debit=platform:fees",
+            "--credit=seller:shop:payable",
+            "--currency=EUR",
+            "--amount=25",
+            "--reason==SUM(A1), \"oops\""
+        };
+        assertThat(tpay(0, adjust)).contains("\"key\" : \"admin\"").isEqualTo(tpay(0, adjust));
+
+        assertThat(get("/v1/checkouts/007/entries").findValuesAsString("kind"))
+                .containsExactly("sale", "sale", "refund_reserved", "refund_paid");
+        String statement = "/v1/sellers/shop/statement?currency=EUR";
+        JsonNode first = get(statement + "&limit=3");
+        JsonNode second = get(statement + "&after=" + first.path("next").asString());
+        assertThat(first.path("entries").findValuesAsString("payable")).containsExactly("830", "415", "415");
+        assertThat(second.path("entries").findValuesAsString("payable")).containsExactly("440");
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        assertThat(get(statement + "&from=" + today.plusDays(2))
+                        .at("/opening/payable")
+                        .asLong())
+                .isEqualTo(440);
+        assertThat(get("/v1/trial-balance?as_of=" + today.minusDays(2)).path("currencies"))
+                .isEmpty();
+
+        List<String> csv = tpay(0, "ledger", "statement", "shop", "--currency=EUR", "--csv")
+                .lines()
+                .toList();
+        assertThat(csv).hasSize(7);
+        assertThat(csv.get(1)).isEqualTo(",,opening_balance,,,,,EUR,,,,,0,0");
+        assertThat(csv.get(2)).contains(",sale,\"'007\",").endsWith(",EUR,1000,100,70,830,830,0");
+        assertThat(csv.get(5)).endsWith(",adjustment,,\"fix\",,\"'=SUM(A1), \"\"oops\"\"\",EUR,25,0,0,25,440,0");
+        assertThat(csv.get(6)).isEqualTo(",,closing_balance,,,,,EUR,,,,,440,0");
+        Answer page = send("GET", statement + "&format=csv&limit=3", "");
+        String rest = send("GET", statement + "&format=csv&after=" + page.header("next-cursor"), "")
+                .text();
+        assertThat((page.text() + rest).lines()).isEqualTo(csv);
+    }
+
+    @Test
+    void savedHeadsProveThatTheJournalOnlyGrew() throws Exception {
+        sell("before", "JPY", List.of("v1"));
+        tpay(0, "verify", "--save=heads.json");
+        sell("after", "JPY", List.of("v1", "v2"));
+        tpay(0, "verify", "--since=heads.json");
+
+        Path heads = folder.resolve("heads.json");
+        Files.writeString(heads, Files.readString(heads).replaceFirst("[0-9a-f]{64}", "0".repeat(64)));
+        assertThat(tpay(1, "verify", "--since=heads.json")).contains("differs from the earlier head");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            GET | /v1/sellers/s/statement | "" | currency
+            GET | /v1/sellers/s/statement?currency=USD&from=2026-02-30 | "" | from
+            GET | /v1/sellers/s/statement?currency=USD&from=2026-03-02&to=2026-03-01 | "" | to
+            GET | /v1/sellers/s/payouts?after=nonsense | "" | after
+            GET | /v1/trial-balance?as_of=9999-01-01 | "" | as_of
+            PUT | /v1/payout-runs/r | {'currency':'USD','minimum':-1} | minimum
+            PUT | /v1/payout-schedules/s | {'currency':'USD','every_s':0} | every_s
+            PUT | /v1/payout-holds/h | {'reason':' '} | reason
+            PUT | /v1/sellers/s/adjustments/a | {'debit':'gateway:clearing','credit':'platform:fees'} | debit
+            PUT | /v1/sellers/s/adjustments/a | {'debit':'platform:fees','credit':'seller:t:payable'} | credit
+            """)
+    void badInputIsNamed(String method, String target, String body, String field) {
+        Answer answer = send(method, target, body);
+
+        assertThat(answer.status()).isEqualTo(422);
+        assertThat(answer.detail()).startsWith(field + ' ');
+    }
+
+    /** Each seller earns 830, and 70 is tax. */
+    private void sell(String id, String currency, List<String> sellers) {
+        String legs = sellers.stream()
+                .map(seller -> "{'seller':'" + seller + "','amount':1000,'fee':100,'tax':70}")
+                .collect(Collectors.joining(","));
+        String order = "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
+        assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order)
+                        .path("status")
+                        .asString())
+                .isEqualTo("completed");
+    }
+
+    private void weather(String json) throws InterruptedException {
+        new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey()).require("PUT", "/sim/weather", json);
+    }
+
+    private String tpay(int status, String... arguments) throws IOException, InterruptedException {
+        List<String> all = new ArrayList<>(List.of(arguments));
+        all.add("--url=" + cluster.nodeUrls().getFirst());
+        var environment = Map.of(Secrets.ADMIN_KEY_VARIABLE, secrets.adminKey());
+        return Tpay.start(folder, environment, all.toArray(String[]::new)).expectExit(status);
+    }
+
+    private JsonNode await(String target, Predicate<JsonNode> condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        for (JsonNode answer = get(target); ; answer = get(target)) {
+            if (condition.test(answer)) {
+                return answer;
+            }
+            assertThat(System.nanoTime()).as("still %s", answer).isLessThan(deadlineNanos);
+            Thread.sleep(20);
+        }
+    }
+
+    private JsonNode get(String target) {
+        return call("GET", target, "");
+    }
+
+    private JsonNode call(String method, String target, String body) {
+        Answer answer = send(method, target, body);
+        assertThat(answer.status()).as(answer.text()).isBetween(200, 202);
+        return answer.json();
+    }
+
+    /** Repeats the call through a failover, as a client should. Single quotes stand for double ones. */
+    private Answer send(String method, String target, String body) {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        try {
+            while (true) {
+                Answer answer = node.send(method, target, body.replace('\'', '"'));
+                if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
+                    return answer;
+                }
+                Thread.sleep(100);
+            }
+        } catch (InterruptedException interrupted) {
+            throw new AssertionError(interrupted);
+        }
+    }
+}

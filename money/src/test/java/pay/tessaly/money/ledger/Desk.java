@@ -1,0 +1,110 @@
+package pay.tessaly.money.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** A ledger on an archive in memory, with a clock that the test sets. */
+public final class Desk implements Archive, Effects {
+    record Kept(int kind, String key, byte[] bytes) {}
+
+    public final List<GatewayCall> calls = new ArrayList<>();
+    public long nowMs = 1_800_000_000_000L;
+    final NavigableMap<Long, Kept> records = new TreeMap<>();
+    private final Map<String, Long> positions = new HashMap<>();
+    private long end = 1;
+    private @Nullable Ledger ledger;
+
+    public Ledger ledger() {
+        if (ledger == null) {
+            ledger = new Ledger(this);
+        }
+        return ledger;
+    }
+
+    /** Goes on from the ledger's binary form, as after a crash. */
+    public void restart() {
+        byte[] image = ledger().toBytes();
+        ledger = null;
+        ledger().load(new Decoder(image));
+        assertThat(ledger().toBytes()).isEqualTo(image);
+    }
+
+    public long sell(String seller, String currency, String checkout, Split split) {
+        return ledger().journal().post(new Entry(EntryKind.SALE, seller, currency, split, checkout, "", "op"), nowMs);
+    }
+
+    public Reply apply(Encodable command) {
+        Encodable whole = command instanceof FinanceCommand finance ? new LedgerCommand.OfFinance(finance) : command;
+        return ledger().apply(new Decoder(whole.toBytes()), nowMs, this);
+    }
+
+    /** The value in a reply that must have one. */
+    public static Decoder open(Reply reply) {
+        Encodable bytes = reply::writeReply;
+        Decoder in = new Decoder(bytes.toBytes());
+        assertThat(in.choice(Verdict.ALL)).isEqualTo(Verdict.OK);
+        return in;
+    }
+
+    @Override
+    public void opened(GatewayCall call) {
+        calls.add(call);
+    }
+
+    @Override
+    public long append(int kind, String key, Encodable value) {
+        long position = end;
+        byte[] bytes = value.toBytes();
+        records.put(position, new Kept(kind, key, bytes));
+        positions.put(key, position);
+        end += bytes.length + 1;
+        return position;
+    }
+
+    @Override
+    public @Nullable Item find(String key) {
+        Long position = positions.get(key);
+        return position == null ? null : read(position);
+    }
+
+    @Override
+    public Item read(long position) {
+        Kept kept = requireNonNull(records.get(position));
+        return new Item(position, position + kept.bytes.length + 1, kept.kind, kept.key, new Decoder(kept.bytes));
+    }
+
+    @Override
+    public boolean scan(long from, Predicate<Item> visitor) {
+        if (from != 0 && from != end && !records.containsKey(from)) {
+            return false;
+        }
+        for (long position : records.tailMap(from).keySet()) {
+            if (!visitor.test(read(position))) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public long end() {
+        return end;
+    }
+}

@@ -1,0 +1,98 @@
+package pay.tessaly.money.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Archive;
+import pay.tessaly.money.saga.Stored;
+
+class JournalCheckTest {
+    private static final int ENTRIES = 500;
+
+    private final Desk desk = new Desk();
+
+    @BeforeEach
+    void postOverTwoDays() {
+        for (int i = 0; i < ENTRIES; i++) {
+            desk.nowMs += 300_000;
+            desk.sell("s" + i % 3, "USD", "checkout-" + i, new Split(1000 + i, 100, 70));
+        }
+    }
+
+    private JournalCheck check(byte[] image) {
+        JournalCheck check = new JournalCheck(image, Set.of(2L));
+        desk.records.keySet().forEach(position -> check.add(desk.read(position)));
+        boolean done = false;
+        while (!done) {
+            done = check.compareState(2);
+        }
+        return check;
+    }
+
+    @Test
+    void anIntactJournalPasses() {
+        JournalCheck check = check(desk.ledger().toBytes());
+
+        assertThat(desk.records.values())
+                .extracting(Desk.Kept::kind)
+                .contains(Stored.SEAL, Stored.MARKER, Stored.DAY_TOTALS);
+        assertThat(check.faults()).isEmpty();
+        assertThat(check.entries()).isEqualTo(ENTRIES);
+        assertThat(check.accounts()).isEqualTo(3);
+    }
+
+    @Test
+    void theHeadIsTheHashOfTheLastSealAndTheEntriesSince() throws NoSuchAlgorithmException {
+        MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+        sha256.update(new byte[32]);
+        desk.records.values().stream().limit(2).forEach(kept -> sha256.update(kept.bytes()));
+
+        assertThat(check(desk.ledger().toBytes()).heads())
+                .containsEntry(2L, HexFormat.of().formatHex(sha256.digest()));
+    }
+
+    /** Each record has one bit changed, at a place that differs from record to record. */
+    @Test
+    void aChangeToAnyRecordIsFound() {
+        byte[] image = desk.ledger().toBytes();
+        int turn = 0;
+        for (Desk.Kept kept : desk.records.values()) {
+            int at = turn++ % kept.bytes().length;
+            kept.bytes()[at] ^= 1;
+            assertThat(check(image).faults())
+                    .as("byte %d of a record of kind %d", at, kept.kind())
+                    .isNotEmpty();
+            kept.bytes()[at] ^= 1;
+        }
+    }
+
+    @Test
+    void theLossOfAnyRecordIsFound() {
+        byte[] image = desk.ledger().toBytes();
+        for (long position : List.copyOf(desk.records.keySet())) {
+            Archive.Item item = desk.read(position);
+            Desk.Kept kept = desk.records.remove(position);
+            assertThat(check(image).faults())
+                    .as("without a record of kind %d", item.kind())
+                    .isNotEmpty();
+            desk.records.put(position, kept);
+        }
+    }
+
+    @Test
+    void aBalanceThatNoEntryExplainsIsNamed() {
+        desk.ledger()
+                .journal()
+                .sellerTotals("s2", "USD")
+                .post(new Entry(EntryKind.SALE, "s2", "USD", Split.whole(1), "c", "", "op"));
+
+        assertThat(check(desk.ledger().toBytes()).faults())
+                .containsExactly("the USD balances of seller s2 don't match the entries");
+    }
+}
