@@ -21,13 +21,12 @@ import pay.tessaly.money.statement.Span;
 
 /**
  * Prints what a sale's entry costs one replica, on a real history file and index, with no Raft or network. The
- * argument is an empty folder. It is in this package to reach the history.
+ * arguments are an empty folder and the millions of entries. It is in this package to reach the history.
  */
 final class JournalCostBenchmark {
     private static final int SELLERS = 200_000;
     private static final int BATCH_ENTRIES = 200;
     private static final int ROUND_ENTRIES = 1_000_000;
-    private static final int ROUNDS = 10;
     private static final int WARM_UP_ROUNDS = 3;
     private static final int PAGES = 2000;
     private static final long START_MS = 1_800_000_000_000L;
@@ -37,17 +36,17 @@ final class JournalCostBenchmark {
     private long nowMs = START_MS;
 
     public static void main(String[] arguments) throws IOException {
-        new JournalCostBenchmark().run(Path.of(arguments[0]));
+        new JournalCostBenchmark().run(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         System.exit(0);
     }
 
-    private void run(Path folder) throws IOException {
+    private void run(Path folder, int rounds) throws IOException {
         HistoryFile file = new HistoryFile(new FileDisk(folder), "shard", HistoryFile.START);
         History history = new History(file, new Jobs(Runnable::run, Runnable::run, _ -> {}), HistoryFile.START);
         Ledger ledger = new Ledger(history);
         long postNs = 0;
         long indexNs = 0;
-        for (int round = 0; round < ROUNDS; round++) {
+        for (int round = 0; round < rounds; round++) {
             List<byte[]> commands = Stream.generate(this::batch)
                     .limit(ROUND_ENTRIES / BATCH_ENTRIES)
                     .toList();
@@ -63,7 +62,7 @@ final class JournalCostBenchmark {
                 indexNs += threadNs() - posted;
             }
         }
-        double timed = (double) (ROUNDS - WARM_UP_ROUNDS) * ROUND_ENTRIES;
+        double timed = (double) (rounds - WARM_UP_ROUNDS) * ROUND_ENTRIES;
         System.out.printf(
                 "an entry: %.0f ns to post, %.0f ns to index, %.1f bytes of history, %.1f of index; image %,d bytes%n",
                 postNs / timed,
