@@ -32,8 +32,8 @@ public final class SellerAccounts implements Encodable {
         lastPosition = position;
     }
 
-    long backBytesFrom(long position) {
-        return entries == 0 ? 0 : position - lastPosition;
+    String entryKey(long number) {
+        return '#' + seller + ':' + currency + number;
     }
 
     boolean isAtMarker() {

@@ -47,23 +47,14 @@ public final class SellerHistory {
         return totals;
     }
 
-    /** The entries from number {@code from} to just before {@code to}, found by walking back from the next marker. */
+    /** The entries from number {@code from} to just before {@code to}. */
     public List<PlacedEntry> slice(long from, long to) {
         List<PlacedEntry> found = new ArrayList<>();
-        if (from < to) {
-            long above = Math.ceilDiv(to, Marker.EVERY);
-            long count = Math.min(above * Marker.EVERY, size());
-            long position =
-                    count == size() ? accounts.lastPosition() : marker(above).position();
-            for (; count > from; count--) {
-                PlacedEntry each = PlacedEntry.at(archive, position);
-                if (count <= to) {
-                    found.add(each);
-                }
-                position -= each.posted().backBytes();
-            }
+        for (long number = from; number < to; number++) {
+            Archive.Item item = requireNonNull(archive.find(accounts.entryKey(number)));
+            found.add(new PlacedEntry(item.position(), PostedEntry.read(item.value())));
         }
-        return found.reversed();
+        return found;
     }
 
     private Marker marker(long number) {
