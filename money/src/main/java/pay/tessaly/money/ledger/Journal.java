@@ -28,8 +28,8 @@ public final class Journal implements Encodable {
         lastPostedAtMs = Math.max(lastPostedAtMs, nowMs);
         SellerAccounts accounts = balances.findOrOpen(entry.seller(), entry.currency());
         long position = archive.end();
-        PostedEntry posted = new PostedEntry(lastPostedAtMs, entry);
-        archive.append(Stored.JOURNAL_ENTRY, accounts.entryKey(accounts.entries()), chain.add(posted));
+        PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
+        archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
         accounts.post(entry, position);
         if (accounts.isAtMarker()) {
             archive.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));

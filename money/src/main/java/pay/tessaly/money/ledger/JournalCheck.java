@@ -78,7 +78,7 @@ public final class JournalCheck {
         }
         SellerAccounts accounts =
                 balances.findOrOpen(posted.entry().seller(), posted.entry().currency());
-        if (!item.key().equals(accounts.entryKey(accounts.entries())) || posted.postedAtMs() < lastPostedAtMs) {
+        if (posted.backBytes() != accounts.backBytesFrom(item.position()) || posted.postedAtMs() < lastPostedAtMs) {
             fault(item, "doesn't follow the entries before it");
         }
         lastPostedAtMs = posted.postedAtMs();

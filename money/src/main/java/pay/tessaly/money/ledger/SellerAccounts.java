@@ -32,8 +32,8 @@ public final class SellerAccounts implements Encodable {
         lastPosition = position;
     }
 
-    String entryKey(long number) {
-        return '#' + seller + ':' + currency + number;
+    long backBytesFrom(long position) {
+        return entries == 0 ? 0 : position - lastPosition;
     }
 
     boolean isAtMarker() {

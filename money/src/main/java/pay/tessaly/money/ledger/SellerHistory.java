@@ -47,14 +47,23 @@ public final class SellerHistory {
         return totals;
     }
 
-    /** The entries from number {@code from} to just before {@code to}. */
+    /** The entries from number {@code from} to just before {@code to}, found by walking back from the next marker. */
     public List<PlacedEntry> slice(long from, long to) {
         List<PlacedEntry> found = new ArrayList<>();
-        for (long number = from; number < to; number++) {
-            Archive.Item item = requireNonNull(archive.find(accounts.entryKey(number)));
-            found.add(new PlacedEntry(item.position(), PostedEntry.read(item.value())));
+        if (from < to) {
+            long above = Math.ceilDiv(to, Marker.EVERY);
+            long count = Math.min(above * Marker.EVERY, size());
+            long position =
+                    count == size() ? accounts.lastPosition() : marker(above).position();
+            for (; count > from; count--) {
+                PlacedEntry each = PlacedEntry.at(archive, position);
+                if (count <= to) {
+                    found.add(each);
+                }
+                position -= each.posted().backBytes();
+            }
         }
-        return found;
+        return found.reversed();
     }
 
     private Marker marker(long number) {
