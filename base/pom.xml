@@ -11,4 +11,10 @@
 
   <artifactId>tessaly-base</artifactId>
   <description>Types shared by the money rules and the cluster. No I/O, clock, threads or randomness.</description>
+  <dependencies>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
 </project>

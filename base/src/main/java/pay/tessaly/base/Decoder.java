@@ -81,9 +81,9 @@ public final class Decoder {
         int start = offset;
         try {
             int expected = fixed32();
-            Decoder payload = nested();
-            if (payload.remaining() > 0 && expected == Encoder.checksum(buffer, payload.offset, payload.remaining())) {
-                return payload;
+            int length = count();
+            if (length > 0 && length <= remaining() && expected == Encoder.checksum(buffer, offset, length)) {
+                return take(length);
             }
         } catch (MalformedException _) {
             // The length is damaged, or the bytes end early.

@@ -67,7 +67,9 @@ final class RocksIndex implements Disk.Index {
     @Override
     public long find(String key) {
         try {
-            byte[] value = db.get(key.getBytes(UTF_8));
+            // A get that misses throws a C++ exception inside the binding, which costs more than the look-up.
+            byte[] bytes = key.getBytes(UTF_8);
+            byte[] value = db.keyMayExist(bytes, null) ? db.get(bytes) : null;
             return value == null ? MISSING : new Decoder(value).number();
         } catch (RocksDBException failure) {
             throw corrupt(folder, failure);

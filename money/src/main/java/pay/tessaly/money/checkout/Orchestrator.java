@@ -138,7 +138,11 @@ public final class Orchestrator implements Book {
 
     /** The checkouts that wait only for the ledger. */
     public Stream<Checkout> postingCheckouts() {
-        return checkouts.active();
+        return checkouts.active().filter(checkout -> checkout.phase() == Checkout.Phase.POSTING);
+    }
+
+    public int openCheckoutCount() {
+        return checkouts.openCount();
     }
 
     public Outbox outbox() {

@@ -1,10 +1,5 @@
 package pay.tessaly.money.saga;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.AbstractCollection;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,42 +11,20 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.PackedMap;
 
 /**
- * The sagas of one kind on one shard: open ones in memory, final ones in the archive. One that waits for the gateway
- * is packed into bytes, since it outlives a garbage collection and is otherwise some fifty objects to copy.
+ * The sagas of one kind on one shard: open ones in memory, final ones in the archive. On a shard with many open, those
+ * that wait for the gateway are packed into bytes: each is otherwise some fifty objects for the collector to copy.
  */
 public final class Sagas<S extends Saga> implements Encodable {
-    /** Holds either the saga or its bytes. */
-    private final class Open {
-        final String key;
+    private static final int PACK_ABOVE = 256;
 
-        @Nullable
-        S saga;
-
-        byte @Nullable [] packed;
-        long dueMs;
-
-        Open(String key) {
-            this.key = key;
-        }
-
-        S get() {
-            return saga != null ? saga : reader.apply(key, new Decoder(requireNonNull(packed)));
-        }
-
-        void set(S now) {
-            dueMs = now.dueMs();
-            saga = now.mayBePacked() ? null : now;
-            packed = saga == null ? pack(now) : null;
-        }
-    }
-
-    private final Map<String, Open> open = new LinkedHashMap<>();
+    private final Map<String, S> active = new LinkedHashMap<>();
+    private final PackedMap packed = new PackedMap();
     private final Archive archive;
     private final int kind;
     private final BiFunction<String, Decoder, S> reader;
-    private final Encoder scratch = new Encoder();
 
     public Sagas(Archive archive, int kind, BiFunction<String, Decoder, S> reader) {
         this.archive = archive;
@@ -69,69 +42,62 @@ public final class Sagas<S extends Saga> implements Encodable {
     }
 
     public @Nullable S findOpen(String key) {
-        Open found = open.get(key);
-        return found == null ? null : found.get();
+        S saga = active.get(key);
+        Decoder bytes = saga == null ? packed.get(key) : null;
+        return bytes == null ? saga : reader.apply(key, bytes);
     }
 
-    /** Oldest first. Each is unpacked as it is reached. */
-    public Collection<S> open() {
-        return new AbstractCollection<>() {
-            @Override
-            public Iterator<S> iterator() {
-                return open.values().stream().map(Open::get).iterator();
-            }
+    /** It unpacks them all, so it is slow on a busy shard. */
+    public List<S> open() {
+        return Stream.concat(packed.entries().stream().map(each -> reader.apply(each.key(), each.value())), active())
+                .toList();
+    }
 
-            @Override
-            public int size() {
-                return open.size();
-            }
-        };
+    public int openCount() {
+        return active.size() + packed.size();
     }
 
     /** The open sagas that aren't packed. */
     public Stream<S> active() {
-        return open.values().stream().filter(each -> each.packed == null).map(Open::get);
+        return active.values().stream();
     }
 
     /** The keys of the sagas whose time is up. */
     public List<String> due(long nowMs) {
-        return open.values().stream()
-                .filter(each -> each.dueMs <= nowMs)
-                .map(each -> each.key)
+        return Stream.concat(
+                        packed.keysRankedUpTo(nowMs).stream(),
+                        active().filter(saga -> saga.dueMs() <= nowMs).map(Saga::key))
                 .toList();
-    }
-
-    public void add(S saga, Effects effects) {
-        Invariant.check(open.put(saga.key(), new Open(saga.key())) == null, "a key names one saga");
-        changed(saga, effects);
     }
 
     /** Must follow every change to a saga. */
     public void changed(S saga, Effects effects) {
+        String key = saga.key();
         if (saga.isFinal()) {
-            open.remove(saga.key());
-            archive.append(kind, saga.key(), saga);
-        } else {
-            requireNonNull(open.get(saga.key())).set(saga);
+            if (active.remove(key) == null) {
+                packed.remove(key);
+            }
+            archive.append(kind, key, saga);
+        } else if (saga.mayBePacked() && openCount() > PACK_ABOVE && packed.put(key, saga.dueMs(), saga)) {
+            active.remove(key);
+        } else if (active.put(key, saga) == null) {
+            packed.remove(key);
         }
         effects.changed(saga);
     }
 
-    private byte[] pack(S saga) {
-        saga.write(scratch.clear());
-        return scratch.toBytes();
+    public void add(S saga, Effects effects) {
+        Invariant.check(!active.containsKey(saga.key()) && packed.get(saga.key()) == null, "a key names one saga");
+        changed(saga, effects);
     }
 
     @Override
     public void write(Encoder out) {
-        out.list(
-                open.values(),
-                (each, to) -> to.text(each.key).bytes(each.packed != null ? each.packed : pack(each.get())));
+        packed.write(out.list(active.values(), (saga, to) -> saga.write(to.text(saga.key()))));
     }
 
     public void load(Decoder in) {
-        for (int left = in.count(); left > 0; left--) {
-            add(reader.apply(in.text(), in.nested()), Effects.NONE);
-        }
+        in.list(from -> reader.apply(from.text(), from)).forEach(saga -> active.put(saga.key(), saga));
+        packed.load(in);
     }
 }

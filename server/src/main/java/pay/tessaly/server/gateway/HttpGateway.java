@@ -116,31 +116,33 @@ public final class HttpGateway implements Gateway {
             OperationRef ref, Request request, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
         Endpoint endpoint =
                 endpoints.get(endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size()));
-        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(request, response, reader)));
+        // The request itself isn't kept, or the collector would have to copy it for as long as the gateway takes.
+        String method = request.method();
+        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(ref, method, response, reader)));
     }
 
-    private Sighting interpret(Request request, Response response, Function<byte[], Sighting> reader) {
+    private Sighting interpret(OperationRef ref, String method, Response response, Function<byte[], Sighting> reader) {
         try {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
                 case 429, 503 -> Sighting.Nothing.THROTTLED;
-                case 500 -> request.method().equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
-                case 400, 401, 404, 422 -> complain(request, "status " + response.status());
+                case 500 -> method.equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
+                case 400, 401, 404, 422 -> complain(ref, method, "status " + response.status());
                 default -> Sighting.Nothing.NO_ANSWER;
             };
         } catch (JacksonException | MalformedException _) {
-            return complain(request, "a body that isn't an operation");
+            return complain(ref, method, "a body that isn't an operation");
         }
     }
 
     /** The body isn't logged, since it may repeat the payment method. */
-    private Sighting complain(Request request, String what) {
+    private Sighting complain(OperationRef ref, String method, String what) {
         if (System.nanoTime() - loggedAtNs >= LOG_EVERY_NS) {
             loggedAtNs = System.nanoTime();
             LOG.warn(
-                    "the gateway answered {} {} with {}; check --gateway and TPAY_GATEWAY_KEY",
-                    request.method(),
-                    request.target(),
+                    "the gateway answered a {} for {} with {}; check --gateway and TPAY_GATEWAY_KEY",
+                    method,
+                    references.reference(ref),
                     what);
         }
         return Sighting.Nothing.NO_ANSWER;

@@ -34,7 +34,7 @@ final class CheckoutTenure extends BookTenure {
 
     private void measure(Readings readings) {
         long wallMs = site.lane().loop().wallMs();
-        readings.add(Metric.OPEN_CHECKOUTS, orchestrator.openCheckouts().size());
+        readings.add(Metric.OPEN_CHECKOUTS, orchestrator.openCheckoutCount());
         readings.add(Metric.OUTBOX_ENTRIES, orchestrator.outbox().size());
         readings.add(
                 Metric.OUTBOX_LAG,
@@ -50,9 +50,7 @@ final class CheckoutTenure extends BookTenure {
         if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
             return "the ledger is behind";
         }
-        return orchestrator.openCheckouts().size() > MAX_OPEN_CHECKOUTS
-                ? "too many checkouts are open"
-                : super.whyFull();
+        return orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS ? "too many checkouts are open" : super.whyFull();
     }
 
     @Override
