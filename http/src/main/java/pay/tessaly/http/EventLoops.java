@@ -10,6 +10,7 @@ public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup create(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name), EpollIoHandler.newFactory(0, Pacing::new));
     }
 }
