@@ -9,17 +9,15 @@ import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding;
+import pay.tessaly.client.Paths;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "cluster", description = "Look at a cluster, or take a node out of it. Needs TPAY_ADMIN_KEY.")
-final class ClusterCommand {
-    /** Enough for the directory to elect a leader and hear from the nodes. */
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
-
+@Command(name = "cluster", description = "Look at a cluster, or take a node out of it.")
+final class ClusterCommand extends RemoteCommand {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration STUCK = Duration.ofSeconds(30);
 
@@ -27,13 +25,11 @@ final class ClusterCommand {
             name = "status",
             description =
                     "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica.")
-    int status(
-            @Mixin NodeAccess access,
-            @Option(names = "--json", description = "Print every node and shard as JSON.") boolean json)
+    int status()
             throws InterruptedException {
-        ClusterReport report = report(access.client());
-        if (json) {
-            System.out.println(report.json().toPrettyString());
+        ClusterReport report = report();
+        if (output.isJson()) {
+            output.object(report.json());
         } else {
             report.print(System.out);
         }
@@ -44,17 +40,15 @@ final class ClusterCommand {
             name = "drain",
             description = "Move every replica off a node, and wait for that. Interrupting it doesn't stop the moves.")
     int drain(
-            @Mixin NodeAccess access,
             @Parameters(paramLabel = "NODE", description = "Its name.") String node,
             @Option(names = "--cancel", description = "Give a drained or removed node its share again.") boolean cancel)
             throws InterruptedException {
-        AdminClient client = access.client();
-        call(client, cancel ? "DELETE" : "PUT", pathOf(node) + "/drain");
+        remote().call(cancel ? "DELETE" : "PUT", pathOf(node) + "/drain");
         if (cancel) {
-            System.out.println(node + " will be given its share again.");
+            output.say(report().json(), node + " will be given its share again.");
         } else {
-            awaitEmpty(client, node);
-            System.out.println(node + " is drained. It can be stopped or removed.");
+            awaitEmpty(node);
+            output.say(report().json(), node + " is drained. It can be stopped or removed.");
         }
         return 0;
     }
@@ -62,20 +56,19 @@ final class ClusterCommand {
     @Command(
             name = "remove",
             description = "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.")
-    int remove(@Mixin NodeAccess access, @Parameters(paramLabel = "NODE", description = "Its name.") String node)
+    int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node)
             throws InterruptedException {
-        AdminClient client = access.client();
-        call(client, "DELETE", pathOf(node));
-        awaitEmpty(client, node);
-        System.out.println(node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
+        remote().call("DELETE", pathOf(node));
+        awaitEmpty(node);
+        output.say(report().json(), node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
         return 0;
     }
 
-    private static void awaitEmpty(AdminClient client, String node) throws InterruptedException {
+    private void awaitEmpty(String node) throws InterruptedException {
         int shown = 0;
         long shownNanos = System.nanoTime();
         while (true) {
-            ClusterReport report = report(client);
+            ClusterReport report = report();
             List<JsonNode> left = report.shardsAt(node).toList();
             if (left.isEmpty()) {
                 return;
@@ -87,7 +80,7 @@ final class ClusterCommand {
             }
             boolean stuck = System.nanoTime() - shownNanos > STUCK.toNanos();
             if (left.size() != shown || stuck) {
-                System.out.println("Replicas left on " + node + ": " + left.size()
+                System.err.println("Replicas left on " + node + ": " + left.size()
                         + (stuck ? ". " + ClusterReport.describe(left.getFirst()) : ""));
                 shown = left.size();
                 shownNanos = System.nanoTime();
@@ -97,14 +90,10 @@ final class ClusterCommand {
     }
 
     private static String pathOf(String node) {
-        return "/v1/cluster/nodes/" + URLEncoder.encode(node, UTF_8);
+        return Paths.path("/v1/cluster/nodes/{}", node);
     }
 
-    private static ClusterReport report(AdminClient client) throws InterruptedException {
-        return new ClusterReport(call(client, "GET", "/v1/cluster").json());
-    }
-
-    private static Answer call(AdminClient client, String method, String path) throws InterruptedException {
-        return new Founding(PATIENCE, () -> {}, System.err::println).retry(() -> client.send(method, path, ""));
+    private ClusterReport report() throws InterruptedException {
+        return new ClusterReport(remote().get("/v1/cluster"));
     }
 }

@@ -49,8 +49,7 @@ record ClusterReport(JsonNode json) {
         Map<String, Long> replicas = count(shards().flatMap(shard -> texts(shard.path("replicas")).stream()));
         Map<String, Long> leaders =
                 count(shards().map(shard -> shard.path("leader").asString("")));
-        List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("NODE", "ADDRESS", "ZONE", "ROLES", "CORES", "STATE", "REPLICAS", "LEADERS"));
+        Table rows = new Table("NODE", "ADDRESS", "ZONE", "ROLES", "CORES", "STATE", "REPLICAS", "LEADERS");
         nodes().forEach(node -> {
             String name = node.path("name").asString();
             rows.add(List.of(
@@ -63,7 +62,7 @@ record ClusterReport(JsonNode json) {
                     replicas.getOrDefault(name, 0L).toString(),
                     leaders.getOrDefault(name, 0L).toString()));
         });
-        printTable(rows, out);
+        rows.print(out);
         shards().filter(shard -> !isWhole(shard) || shard.has("move"))
                 .limit(MAX_SHARDS_SHOWN)
                 .forEach(shard -> out.println(describe(shard)));
@@ -93,17 +92,6 @@ record ClusterReport(JsonNode json) {
                                 ? "; moving from " + move.path("from").asString() + " to "
                                         + move.path("to").asString()
                                 : "");
-    }
-
-    private static void printTable(List<List<String>> rows, PrintStream out) {
-        String format = IntStream.range(0, rows.getFirst().size())
-                .map(column -> rows.stream()
-                        .mapToInt(row -> row.get(column).length())
-                        .max()
-                        .orElseThrow())
-                .mapToObj(width -> "%-" + width + "s")
-                .collect(Collectors.joining("  "));
-        rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
     }
 
     private static Map<String, Long> count(Stream<String> names) {

@@ -2,6 +2,7 @@ package pay.tessaly.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static pay.tessaly.client.Paths.path;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,10 +14,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Pauses or resumes some kinds of new work, and prints the state of all. */
-abstract class IntakeCommand implements Callable<Integer> {
-    @Mixin
-    private NodeAccess access;
-
+abstract class IntakeCommand extends RemoteCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
@@ -34,12 +32,10 @@ abstract class IntakeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        AdminClient node = access.client();
         for (String kind : kinds) {
-            node.require("POST", "/v1/intake/" + URLEncoder.encode(kind, UTF_8) + "/" + command.name(), "");
+            remote().call("POST", path("/v1/intake/{}/{}", kind, command.name()));
         }
-        node.require("GET", "/v1/intake", "")
-                .forEachEntry((kind, state) -> System.out.println(kind + ": " + state.asString()));
+        output.object(remote().get("/v1/intake"));
         return 0;
     }
 }

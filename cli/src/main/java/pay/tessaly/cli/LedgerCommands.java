@@ -1,10 +1,12 @@
 package pay.tessaly.cli;
 
-import static pay.tessaly.cli.FinanceClient.fields;
-import static pay.tessaly.cli.FinanceClient.path;
-import static pay.tessaly.cli.FinanceClient.print;
+import static pay.tessaly.cli.Output.OUT;
+import static pay.tessaly.cli.Remote.fields;
+import static pay.tessaly.client.Paths.path;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.client.Reply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,28 +14,13 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "ledger", description = "Statements, the trial balance, adjustments and tax remittances.")
-final class LedgerCommands {
-    /** An amount of money. */
-    static final class Money {
-        @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
-        private String currency;
+final class LedgerCommands extends RemoteCommand {
+    private static final String SELLER = "The seller's id.";
+    private static final String ID = "An id that you choose.";
 
-        @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = "1250 is 12.50 USD.")
-        private long amount;
-    }
-
-    @Command(description = "A seller's balances in every currency.")
-    void balances(@Mixin NodeAccess access, @Parameters(paramLabel = "SELLER") String seller)
-            throws InterruptedException {
-        print(new FinanceClient(access).call("GET", path("/v1/sellers/{}/balances", seller)));
-    }
-
-    @Command(
-            description =
-                    "A seller's entries with opening, running and closing balances: a line of JSON for each page.")
+    @Command(description = "A seller's entries with running balances. With --json, a line for each page.")
     void statement(
-            @Mixin NodeAccess access,
-            @Parameters(paramLabel = "SELLER") String seller,
+            @Parameters(paramLabel = "SELLER", description = SELLER) String seller,
             @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
                     String currency,
             @Option(names = "--from", paramLabel = "DATE", description = "The first UTC day, or a time.") @Nullable
@@ -43,41 +30,56 @@ final class LedgerCommands {
                     String to,
             @Option(names = "--csv", description = "Print one CSV file instead.") boolean csv)
             throws InterruptedException {
-        String path = path("/v1/sellers/{}/statement", seller);
-        var parameters = fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json");
-        if (csv) {
-            new FinanceClient(access).printCsv(path, parameters);
-        } else {
-            new FinanceClient(access).printPages(path, parameters);
+        remote().pages(
+                        path("/v1/sellers/{}/statement", seller),
+                        fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json"),
+                        csv ? page -> OUT.print(page.text()) : this::printStatement);
+    }
+
+    private void printStatement(Reply reply) {
+        if (output.isJson()) {
+            OUT.println(reply.text());
+            return;
         }
-    }
-
-    @Command(description = "A checkout's entries, with those of its refunds.")
-    void entries(@Mixin NodeAccess access, @Parameters(paramLabel = "CHECKOUT") String checkout)
-            throws InterruptedException {
-        print(new FinanceClient(access).call("GET", path("/v1/checkouts/{}/entries", checkout)));
-    }
-
-    @Command(description = "A seller's payouts, newest first: a line of JSON for each.")
-    void payouts(@Mixin NodeAccess access, @Parameters(paramLabel = "SELLER") String seller)
-            throws InterruptedException {
-        new FinanceClient(access).printList(path("/v1/sellers/{}/payouts", seller), "payouts");
+        JsonNode page = reply.json();
+        output.list(
+                page.path("entries"),
+                "posted_at",
+                "kind",
+                "checkout",
+                "refund",
+                "payout",
+                "payable_change",
+                "balance/payable",
+                "balance/in_transit");
+        if (page.path("next").asString("").isEmpty()) {
+            OUT.printf(
+                    "Payable opened at %s and closed at %s.%n", page.at("/opening/payable"), page.at("/closing/payable"));
+        }
     }
 
     @Command(name = "trial-balance", description = "Debits and credits for each class of account.")
     void trialBalance(
-            @Mixin NodeAccess access,
             @Option(names = "--as-of", paramLabel = "DATE", description = "As of this past UTC day's end.") @Nullable
                     String asOf)
             throws InterruptedException {
-        print(new FinanceClient(access).get("/v1/trial-balance", fields("as_of", asOf)));
+        JsonNode answer = remote().get("/v1/trial-balance", fields("as_of", asOf));
+        if (output.isJson()) {
+            output.object(answer);
+        } else if (answer.path("currencies").isEmpty()) {
+            OUT.println("Nothing is posted.");
+        } else {
+            answer.path("currencies").forEach(currency -> {
+                output.object(currency);
+                OUT.println();
+            });
+        }
     }
 
     @Command(description = "Post a correcting entry. Repeating it with the same id posts nothing more.")
     void adjust(
-            @Mixin NodeAccess access,
-            @Parameters(paramLabel = "SELLER") String seller,
-            @Parameters(paramLabel = "ID") String id,
+            @Parameters(paramLabel = "SELLER", description = SELLER) String seller,
+            @Parameters(paramLabel = "ID", description = ID) String id,
             @Option(names = "--debit", required = true, paramLabel = "ACCOUNT", description = "Such as platform:fees.")
                     String debit,
             @Option(
@@ -90,33 +92,21 @@ final class LedgerCommands {
             @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Kept in the entry.")
                     String reason)
             throws InterruptedException {
-        print(new FinanceClient(access)
-                .put(
-                        path("/v1/sellers/{}/adjustments/{}", seller, id),
-                        fields(
-                                "debit",
-                                debit,
-                                "credit",
-                                credit,
-                                "currency",
-                                money.currency,
-                                "amount",
-                                money.amount,
-                                "reason",
-                                reason)));
+        Map<String, Object> body = fields("debit", debit, "credit", credit, "reason", reason);
+        body.putAll(money.fields());
+        output.object(remote().put(path("/v1/sellers/{}/adjustments/{}", seller, id), body));
     }
 
     @Command(name = "remit-tax", description = "Release held tax. Exits 1 if less is held.")
-    int remitTax(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id, @Mixin Money money)
+    int remitTax(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Money money)
             throws InterruptedException {
-        JsonNode remittance = new FinanceClient(access)
-                .put(path("/v1/tax-remittances/{}", id), fields("currency", money.currency, "amount", money.amount));
-        print(remittance);
+        JsonNode remittance = remote().put(path("/v1/tax-remittances/{}", id), money.fields());
+        output.object(remittance);
         return remittance.path("status").asString().equals("posted") ? 0 : 1;
     }
 
-    @Command(description = "The tax remittances, newest first: a line of JSON for each.")
-    void remittances(@Mixin NodeAccess access) throws InterruptedException {
-        new FinanceClient(access).printList("/v1/tax-remittances", "remittances");
+    @Command(description = "The tax remittances, newest first.")
+    void remittances() throws InterruptedException {
+        printAll("/v1/tax-remittances", "remittances");
     }
 }

@@ -31,6 +31,9 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             BenchCommand.class,
             GatewayCommand.class,
+            CheckoutCommands.class,
+            BalanceCommand.class,
+            PayoutCommands.class,
             LedgerCommands.class,
             PayoutRunCommands.class,
             PayoutHoldCommands.class,
@@ -71,7 +74,7 @@ public final class Main {
             default -> throw failure;
         };
         command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
-        return 1;
+        return failure instanceof CommandFailure known ? known.exitStatus() : 1;
     }
 
     static final class Version implements IVersionProvider {

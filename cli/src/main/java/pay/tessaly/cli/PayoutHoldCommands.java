@@ -1,8 +1,7 @@
 package pay.tessaly.cli;
 
-import static pay.tessaly.cli.FinanceClient.fields;
-import static pay.tessaly.cli.FinanceClient.path;
-import static pay.tessaly.cli.FinanceClient.print;
+import static pay.tessaly.cli.Remote.fields;
+import static pay.tessaly.client.Paths.path;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "payout-hold", description = "Stop new payouts for one seller, or for all.")
-final class PayoutHoldCommands {
+final class PayoutHoldCommands extends RemoteCommand {
     /** Whose payouts. Neither is the default, so that a forgotten flag can't stop everyone's. */
     static final class Whose {
         @Option(names = "--seller", paramLabel = "SELLER", description = "For this seller.")
@@ -31,27 +30,26 @@ final class PayoutHoldCommands {
 
     @Command(description = "Place a hold. Payouts that are already pending finish.")
     void place(
-            @Mixin NodeAccess access,
             @Mixin Whose whose,
-            @Parameters(paramLabel = "ID") String id,
+            @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id,
             @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Kept with the hold.")
                     String reason)
             throws InterruptedException {
-        var hold = new FinanceClient(access).put(whose.holds() + path("/{}", id), fields("reason", reason));
+        var hold = remote().put(whose.holds() + path("/{}", id), fields("reason", reason));
         if (!hold.path("status").asString().equals("active")) {
             throw new CommandFailure("the hold " + id + " was released, and stays so; place one with a new id");
         }
-        print(hold);
+        output.object(hold);
     }
 
     @Command(description = "Release a hold, for good.")
-    void release(@Mixin NodeAccess access, @Mixin Whose whose, @Parameters(paramLabel = "ID") String id)
+    void release(@Mixin Whose whose, @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
             throws InterruptedException {
-        print(new FinanceClient(access).call("DELETE", whose.holds() + path("/{}", id)));
+        output.object(remote().call("DELETE", whose.holds() + path("/{}", id)));
     }
 
-    @Command(description = "The active holds: a line of JSON for each.")
-    void list(@Mixin NodeAccess access, @Mixin Whose whose) throws InterruptedException {
-        new FinanceClient(access).printList(whose.holds(), "holds");
+    @Command(description = "The active holds.")
+    void list(@Mixin Whose whose) throws InterruptedException {
+        printAll(whose.holds(), "holds");
     }
 }

@@ -1,8 +1,7 @@
 package pay.tessaly.cli;
 
-import static pay.tessaly.cli.FinanceClient.fields;
-import static pay.tessaly.cli.FinanceClient.path;
-import static pay.tessaly.cli.FinanceClient.print;
+import static pay.tessaly.cli.Remote.fields;
+import static pay.tessaly.client.Paths.path;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "payout-run", description = "Pay every seller at once, now or on a schedule.")
-final class PayoutRunCommands {
+final class PayoutRunCommands extends RemoteCommand {
     private static final String RUN = "/v1/payout-runs/{}";
     private static final String SCHEDULE = "/v1/payout-schedules/{}";
     private static final int POLLS_PER_REPORT = 8;
@@ -30,13 +29,13 @@ final class PayoutRunCommands {
     }
 
     @Command(description = "Start a run, follow it, and print its summary. The run goes on if this command is stopped.")
-    int start(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id, @Mixin Terms terms)
+    int start(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id, @Mixin Terms terms)
             throws InterruptedException {
-        FinanceClient node = new FinanceClient(access);
+        Remote node = remote();
         JsonNode run = node.put(path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum));
         for (int polls = 1; !run.has("finished_at"); polls++) {
-            FinanceClient.pause();
-            run = node.call("GET", path(RUN, id));
+            Thread.sleep(Remote.POLL);
+            run = node.get(path(RUN, id));
             if (polls % POLLS_PER_REPORT == 0) {
                 System.err.printf(
                         "%s of %s accounts examined, %s paid, %s pending%s%n",
@@ -47,29 +46,28 @@ final class PayoutRunCommands {
                         run.path("on_hold").asBoolean(false) ? "; waiting, since all payouts are held" : "");
             }
         }
-        print(run);
+        output.object(run);
         return run.path("status").asString().equals("completed") ? 0 : 1;
     }
 
     @Command(description = "A run's progress or summary.")
-    void show(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
-        print(new FinanceClient(access).call("GET", path(RUN, id)));
+    void show(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+        output.object(remote().get(path(RUN, id)));
     }
 
-    @Command(description = "All runs, newest first: a line of JSON for each.")
-    void list(@Mixin NodeAccess access) throws InterruptedException {
-        new FinanceClient(access).printList("/v1/payout-runs", "runs");
+    @Command(description = "All runs, newest first.")
+    void list() throws InterruptedException {
+        printAll("/v1/payout-runs", "runs", "created_at", "id", "status", "currency", "paid/count", "paid/amount");
     }
 
     @Command(description = "Start no more of a run's payouts. Those that are pending finish.")
-    void cancel(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
-        print(new FinanceClient(access).call("POST", path(RUN + "/cancel", id)));
+    void cancel(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+        output.object(remote().call("POST", path(RUN + "/cancel", id)));
     }
 
     @Command(description = "Start a run at fixed intervals.")
     void schedule(
-            @Mixin NodeAccess access,
-            @Parameters(paramLabel = "ID") String id,
+            @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id,
             @Mixin Terms terms,
             @Option(names = "--every-s", required = true, paramLabel = "SECONDS", description = "86400 is daily.")
                     long everyS,
@@ -77,7 +75,7 @@ final class PayoutRunCommands {
                     @Nullable
                     String firstAt)
             throws InterruptedException {
-        print(new FinanceClient(access)
+        output.object(remote()
                 .put(
                         path(SCHEDULE, id),
                         fields(
@@ -91,13 +89,13 @@ final class PayoutRunCommands {
                                 firstAt)));
     }
 
-    @Command(description = "The active schedules: a line of JSON for each.")
-    void schedules(@Mixin NodeAccess access) throws InterruptedException {
-        new FinanceClient(access).printList("/v1/payout-schedules", "schedules");
+    @Command(description = "The active schedules.")
+    void schedules() throws InterruptedException {
+        printAll("/v1/payout-schedules", "schedules");
     }
 
     @Command(description = "Stop a schedule, for good.")
-    void unschedule(@Mixin NodeAccess access, @Parameters(paramLabel = "ID") String id) throws InterruptedException {
-        print(new FinanceClient(access).call("DELETE", path(SCHEDULE, id)));
+    void unschedule(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+        output.object(remote().call("DELETE", path(SCHEDULE, id)));
     }
 }

@@ -12,10 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
         name = "rotate-webhook-secret",
         description = "Accept the gateway's callbacks under the secret in TPAY_NEW_WEBHOOK_SECRET, without a restart.")
-final class RotateWebhookSecretCommand implements Callable<Integer> {
-    @Mixin
-    private NodeAccess access;
-
+final class RotateWebhookSecretCommand extends RemoteCommand implements Callable<Integer> {
     @Option(
             names = "--overlap",
             paramLabel = "SECONDS",
@@ -28,9 +25,8 @@ final class RotateWebhookSecretCommand implements Callable<Integer> {
         if (secret == null) {
             throw new CommandFailure("set TPAY_NEW_WEBHOOK_SECRET to the gateway's new secret");
         }
-        String body = JsonMapper.shared().writeValueAsString(Map.of("secret", secret, "overlap_s", overlapS));
-        JsonNode answer = access.client().require("PUT", "/v1/gateway/webhook-secret", body);
-        System.out.println("Rotated. The old secret works until "
+        JsonNode answer = remote().put("/v1/gateway/webhook-secret", Map.of("secret", secret, "overlap_s", overlapS));
+        output.say(answer, "Rotated. The old secret works until "
                 + answer.path("previous_valid_until").asString() + ".");
         return 0;
     }

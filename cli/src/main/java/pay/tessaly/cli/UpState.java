@@ -6,9 +6,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import pay.tessaly.cli.local.CommandFailure;
+import java.util.Optional;
 import pay.tessaly.cli.local.Founding.Shape;
+import java.util.Optional;
 import pay.tessaly.cli.local.Ports;
+import java.util.Optional;
 import pay.tessaly.cli.local.Secrets;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -19,11 +23,16 @@ import tools.jackson.databind.json.JsonMapper;
 /** What {@code up} keeps beside the nodes' data, so that it comes back with the same addresses and keys. */
 record UpState(int version, Ports ports, Secrets secrets) {
     static final String FILE_NAME = "up.json";
+    static final Path USUAL_FOLDER = Path.of("tpay-data");
     private static final int VERSION = 1;
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
+
+    static Optional<UpState> find(Path folder) {
+        return Optional.of(folder.resolve(FILE_NAME)).filter(Files::exists).map(UpState::load);
+    }
 
     static UpState loadOrCreate(Path folder) throws IOException {
         Path file = folder.resolve(FILE_NAME);

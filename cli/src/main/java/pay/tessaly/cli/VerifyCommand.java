@@ -21,13 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
         name = "verify",
         description = "Recompute each ledger replica's hash chain and balances from its journal, and compare the "
                 + "replicas. Exits 0 only if all agree.")
-final class VerifyCommand implements Callable<Integer> {
+final class VerifyCommand extends RemoteCommand implements Callable<Integer> {
     private static final int HEADS_VERSION = 1;
     private static final int POLLS_PER_REPORT = 20;
-    private static final String ROW = "%5s  %13s  %9s  %8s  %s%n";
-
-    @Mixin
-    private NodeAccess access;
 
     @Option(names = "--save", paramLabel = "FILE", description = "If all is well, write the chains' heads here.")
     private @Nullable Path save;
@@ -41,27 +37,22 @@ final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException, IOException {
         JsonNode report = await(since == null ? Map.of() : Map.of("heads", savedHeads(since)));
-        System.out.printf(ROW, "SHARD", "ENTRIES", "ACCOUNTS", "REPLICAS", "HEAD");
-        for (JsonNode shard : report.path("shards")) {
-            System.out.printf(
-                    ROW,
-                    shard.path("ledger_shard"),
-                    shard.path("entries"),
-                    shard.path("accounts"),
-                    shard.path("replicas_checked"),
-                    shard.path("head").asString());
-            shard.path("faults").forEach(fault -> System.out.println("       FAULT: " + fault.asString()));
-        }
         boolean passed = report.path("status").asString().equals("passed");
         if (passed && save != null) {
             Files.writeString(save, headsOf(report).toPrettyString());
         }
-        System.out.println(passed ? "PASS" : "FAIL");
+        if (!output.isJson()) {
+            output.list(report.path("shards"), "ledger_shard", "entries", "accounts", "replicas_checked", "head");
+            for (JsonNode shard : report.path("shards")) {
+                shard.path("faults").forEach(fault -> Output.OUT.println("FAULT on shard " + shard.path("ledger_shard") + ": " + fault.asString()));
+            }
+        }
+        output.say(report, passed ? "PASS" : "FAIL");
         return passed ? 0 : 1;
     }
 
     private JsonNode await(Map<String, Object> body) throws InterruptedException {
-        FinanceClient node = new FinanceClient(access);
+        Remote node = remote();
         String path = "/v1/verifications/" + UUID.randomUUID();
         for (int polls = 1; ; polls++) {
             JsonNode report = node.put(path, body);
@@ -75,7 +66,7 @@ final class VerifyCommand implements Callable<Integer> {
                         .sum();
                 System.err.printf("%,d entries read from the replicas%n", read);
             }
-            FinanceClient.pause();
+            Thread.sleep(Remote.POLL);
         }
     }
 

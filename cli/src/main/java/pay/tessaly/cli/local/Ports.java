@@ -3,6 +3,8 @@ package pay.tessaly.cli.local;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,14 @@ public record Ports(int first, int nodes) {
     public boolean areFree() {
         return isFree(gateway())
                 && IntStream.range(0, nodes).allMatch(i -> isFree(http(i)) && isFree(listen(i)) && isFree(relay(i)));
+    }
+
+    public List<URI> nodeUrls() {
+        return IntStream.range(0, nodes).mapToObj(node -> url(http(node))).toList();
+    }
+
+    static URI url(int port) {
+        return URI.create("http://" + address(port));
     }
 
     int gateway() {

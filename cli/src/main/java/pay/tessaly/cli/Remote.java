@@ -1,0 +1,115 @@
+package pay.tessaly.cli;
+
+import static pay.tessaly.client.Paths.path;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.client.Connection;
+import pay.tessaly.client.Reply;
+import pay.tessaly.client.TessalyException;
+import pay.tessaly.client.Wait;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A command's calls to a running cluster. They ride out a failover, and any error ends the command with its cause. */
+record Remote(Connection connection) {
+    /** How often a command that follows some long work asks about it. */
+    static final Duration POLL = Duration.ofMillis(250);
+
+    private static final int PAGE_ITEMS = 1000;
+
+    private interface Call<T> {
+        T make() throws TessalyException, InterruptedException;
+    }
+
+    /** Names and values in turn. Those without a value are left out. */
+    static Map<String, Object> fields(@Nullable Object... namesAndValues) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int i = 0; i < namesAndValues.length; i += 2) {
+            Object value = namesAndValues[i + 1];
+            if (value != null) {
+                fields.put(String.valueOf(namesAndValues[i]), value);
+            }
+        }
+        return fields;
+    }
+
+    static String json(Map<String, Object> fields) {
+        return JsonMapper.shared().writeValueAsString(fields);
+    }
+
+    JsonNode get(String path) throws InterruptedException {
+        return call("GET", path);
+    }
+
+    JsonNode get(String path, Map<String, Object> parameters) throws InterruptedException {
+        return get(path + query(parameters));
+    }
+
+    JsonNode put(String path, Map<String, Object> body) throws InterruptedException {
+        return call("PUT", path, body);
+    }
+
+    JsonNode call(String method, String path) throws InterruptedException {
+        return send(method, path, "").json();
+    }
+
+    JsonNode call(String method, String path, Map<String, Object> body) throws InterruptedException {
+        return send(method, path, json(body)).json();
+    }
+
+    JsonNode callAndWait(String method, String path, String action, String body, Wait wait)
+            throws InterruptedException {
+        return explaining(() -> connection.sendAndWait(method, path, action, body, wait));
+    }
+
+    /** Follows a list to its end. A page names the next in its JSON or, if it is CSV, in a header. */
+    void pages(String path, Map<String, Object> parameters, Consumer<Reply> each) throws InterruptedException {
+        Map<String, Object> paged = new LinkedHashMap<>(parameters);
+        paged.put("limit", PAGE_ITEMS);
+        while (true) {
+            Reply page = send("GET", path + query(paged), "");
+            each.accept(page);
+            String cursor = page.json().path("next").asString(page.header("next-cursor"));
+            if (cursor.isEmpty()) {
+                return;
+            }
+            paged.put("after", cursor);
+        }
+    }
+
+    Reply send(String method, String target, String body) throws InterruptedException {
+        return explaining(() -> connection.send(method, target, body));
+    }
+
+    private static String query(Map<String, Object> parameters) {
+        return parameters.entrySet().stream()
+                .map(each -> path("{}={}", each.getKey(), each.getValue().toString()))
+                .collect(Collectors.joining("&", "?", ""));
+    }
+
+    private static <T> T explaining(Call<T> call) throws InterruptedException {
+        try {
+            return call.make();
+        } catch (TessalyException failure) {
+            String cause = String.valueOf(failure.getMessage());
+            throw switch (failure) {
+                case TessalyException.OutcomeUnknown _ ->
+                    CommandFailure.unsettled("the outcome is unknown: " + cause + ". Run the same command again");
+                case TessalyException.Rejected rejected ->
+                    new CommandFailure(rejected.status() == 401 ? "the cluster doesn't accept this key" : cause);
+                case TessalyException.Unavailable _ ->
+                    new CommandFailure(
+                            failure.getCause() instanceof SSLException
+                                    ? cause + ". If its authority is private, give its ca.crt with --ca or TPAY_CA"
+                                    : cause);
+            };
+        }
+    }
+}
