@@ -30,7 +30,8 @@ final class BalanceCommand extends RemoteCommand implements Callable<Integer> {
         } else if (isAccount) {
             throw new CommandFailure("an account needs --currency");
         } else {
-            output.list(remote().get(Paths.path("/v1/sellers/{}/balances", name)).path("balances"));
+            output.list(
+                    remote().get(Paths.path("/v1/sellers/{}/balances", name)).path("balances"));
         }
         return 0;
     }

@@ -22,7 +22,8 @@ final class CheckoutCommands extends PaymentCommand {
     private static final String ID = "The checkout's id.";
 
     static final class LegParser implements ITypeConverter<Order.Leg> {
-        private static final Pattern LEG = Pattern.compile("([^:]+):([0-9]{1,18})(?::([0-9]{1,18})(?::([0-9]{1,18}))?)?");
+        private static final Pattern LEG =
+                Pattern.compile("([^:]+):([0-9]{1,18})(?::([0-9]{1,18})(?::([0-9]{1,18}))?)?");
 
         @Override
         public Order.Leg convert(String text) {

@@ -1,17 +1,10 @@
 package pay.tessaly.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
-import pay.tessaly.cli.local.AdminClient;
-import pay.tessaly.cli.local.AdminClient.Answer;
 import pay.tessaly.cli.local.CommandFailure;
-import pay.tessaly.cli.local.Founding;
 import pay.tessaly.client.Paths;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -25,8 +18,7 @@ final class ClusterCommand extends RemoteCommand {
             name = "status",
             description =
                     "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica.")
-    int status()
-            throws InterruptedException {
+    int status() throws InterruptedException {
         ClusterReport report = report();
         if (output.isJson()) {
             output.object(report.json());
@@ -56,11 +48,12 @@ final class ClusterCommand extends RemoteCommand {
     @Command(
             name = "remove",
             description = "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.")
-    int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node)
-            throws InterruptedException {
+    int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node) throws InterruptedException {
         remote().call("DELETE", pathOf(node));
         awaitEmpty(node);
-        output.say(report().json(), node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
+        output.say(
+                report().json(),
+                node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
         return 0;
     }
 

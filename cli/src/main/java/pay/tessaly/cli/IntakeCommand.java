@@ -1,14 +1,10 @@
 package pay.tessaly.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static pay.tessaly.client.Paths.path;
-import java.net.URLEncoder;
+
 import java.util.List;
 import java.util.concurrent.Callable;
-import pay.tessaly.cli.local.AdminClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;

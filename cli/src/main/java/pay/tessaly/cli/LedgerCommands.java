@@ -54,7 +54,8 @@ final class LedgerCommands extends RemoteCommand {
                 "balance/in_transit");
         if (page.path("next").asString("").isEmpty()) {
             OUT.printf(
-                    "Payable opened at %s and closed at %s.%n", page.at("/opening/payable"), page.at("/closing/payable"));
+                    "Payable opened at %s and closed at %s.%n",
+                    page.at("/opening/payable"), page.at("/closing/payable"));
         }
     }
 

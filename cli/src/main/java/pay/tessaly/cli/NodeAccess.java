@@ -29,7 +29,7 @@ final class NodeAccess {
             paramLabel = "URL[,URL]",
             scope = ScopeType.INHERIT,
             description = "Any nodes. Default: TPAY_URL, or the cluster that `tpay up` runs in this folder. "
-                    + "The key comes from TPAY_KEY or TPAY_ADMIN_KEY.")
+                    + "The key comes from TPAY_KEY or TPAY_ADMIN_KEY, and a private authority from TPAY_CA.")
     private @Nullable String urls;
 
     private record Destination(List<URI> urls, String key) {}

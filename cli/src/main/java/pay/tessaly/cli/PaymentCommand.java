@@ -60,7 +60,8 @@ abstract class PaymentCommand extends RemoteCommand {
         }
         String id = answer.path("id").asString("");
         if (!Wait.NONE.isOverAt(status)) {
-            throw CommandFailure.unsettled(id + " is saved, and still " + status + ". Run the same command to wait more");
+            throw CommandFailure.unsettled(
+                    id + " is saved, and still " + status + ". Run the same command to wait more");
         }
         throw new CommandFailure(id + " ended as " + status
                 + (answer.has("reason") ? ": " + answer.path("reason").asString() : ""));

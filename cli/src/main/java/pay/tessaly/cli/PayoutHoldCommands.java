@@ -43,7 +43,8 @@ final class PayoutHoldCommands extends RemoteCommand {
     }
 
     @Command(description = "Release a hold, for good.")
-    void release(@Mixin Whose whose, @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+    void release(
+            @Mixin Whose whose, @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
             throws InterruptedException {
         output.object(remote().call("DELETE", whose.holds() + path("/{}", id)));
     }

@@ -51,7 +51,8 @@ final class PayoutRunCommands extends RemoteCommand {
     }
 
     @Command(description = "A run's progress or summary.")
-    void show(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+    void show(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
         output.object(remote().get(path(RUN, id)));
     }
 
@@ -61,7 +62,8 @@ final class PayoutRunCommands extends RemoteCommand {
     }
 
     @Command(description = "Start no more of a run's payouts. Those that are pending finish.")
-    void cancel(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+    void cancel(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
         output.object(remote().call("POST", path(RUN + "/cancel", id)));
     }
 
@@ -75,8 +77,7 @@ final class PayoutRunCommands extends RemoteCommand {
                     @Nullable
                     String firstAt)
             throws InterruptedException {
-        output.object(remote()
-                .put(
+        output.object(remote().put(
                         path(SCHEDULE, id),
                         fields(
                                 "currency",
@@ -95,7 +96,8 @@ final class PayoutRunCommands extends RemoteCommand {
     }
 
     @Command(description = "Stop a schedule, for good.")
-    void unschedule(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id) throws InterruptedException {
+    void unschedule(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
         output.object(remote().call("DELETE", path(SCHEDULE, id)));
     }
 }

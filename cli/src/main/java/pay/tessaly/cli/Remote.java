@@ -14,6 +14,7 @@ import pay.tessaly.client.Connection;
 import pay.tessaly.client.Reply;
 import pay.tessaly.client.TessalyException;
 import pay.tessaly.client.Wait;
+import pay.tessaly.http.Trust;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -107,7 +108,7 @@ record Remote(Connection connection) {
                 case TessalyException.Unavailable _ ->
                     new CommandFailure(
                             failure.getCause() instanceof SSLException
-                                    ? cause + ". If its authority is private, give its ca.crt with --ca or TPAY_CA"
+                                    ? cause + ". If its authority is private, set " + Trust.VARIABLE + " to its ca.crt"
                                     : cause);
             };
         }

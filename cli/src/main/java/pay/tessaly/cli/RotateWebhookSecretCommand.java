@@ -4,10 +4,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.CommandFailure;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 @Command(
         name = "rotate-webhook-secret",
@@ -26,8 +24,10 @@ final class RotateWebhookSecretCommand extends RemoteCommand implements Callable
             throw new CommandFailure("set TPAY_NEW_WEBHOOK_SECRET to the gateway's new secret");
         }
         JsonNode answer = remote().put("/v1/gateway/webhook-secret", Map.of("secret", secret, "overlap_s", overlapS));
-        output.say(answer, "Rotated. The old secret works until "
-                + answer.path("previous_valid_until").asString() + ".");
+        output.say(
+                answer,
+                "Rotated. The old secret works until "
+                        + answer.path("previous_valid_until").asString() + ".");
         return 0;
     }
 }

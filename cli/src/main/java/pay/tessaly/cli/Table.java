@@ -35,8 +35,9 @@ final class Table {
         if (rows.isEmpty()) {
             return;
         }
-        String format =
-                IntStream.range(0, rows.getFirst().size()).mapToObj(this::format).collect(Collectors.joining("  "));
+        String format = IntStream.range(0, rows.getFirst().size())
+                .mapToObj(this::format)
+                .collect(Collectors.joining("  "));
         rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
     }
 

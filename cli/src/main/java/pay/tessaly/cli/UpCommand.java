@@ -23,7 +23,7 @@ final class UpCommand implements Callable<Integer> {
             names = "--data",
             paramLabel = "DIR",
             description = "Where data, logs and keys are kept. Default: ${DEFAULT-VALUE}.")
-    private Path folder = Path.of("tpay-data");
+    private Path folder = UpState.USUAL_FOLDER;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -58,6 +58,14 @@ final class UpCommand implements Callable<Integer> {
                     -d '{"shopper":"u-1","currency":"USD","payment_method":"tok_visa",
                          "legs":[{"seller":"s-17","amount":2599,"fee":260,"tax":193}]}'
 
+                Or with the commands. In another folder, or with --data, they need the two exports.
+                  export TPAY_URL=%s
+                  export TPAY_KEY=%s
+                  ./tpay checkout create order-2 --shopper u-1 --currency USD --token tok_visa --leg s-17:2599:260:193
+                  ./tpay checkout refund order-2 refund-1 --seller s-17 --amount 500
+                  ./tpay payout create s-17 payout-1 --currency USD --amount 1000
+                  ./tpay balance s-17
+
                 Ctrl-C stops everything and keeps the data.
                 """,
                 cluster.nodeUrls().stream().map(URI::toString).collect(joining("  ")),
@@ -65,6 +73,8 @@ final class UpCommand implements Callable<Integer> {
                 cluster.gatewayUrl(),
                 folder.toAbsolutePath(),
                 cluster.nodeUrls().getFirst(),
+                key,
+                cluster.nodeUrls().stream().map(URI::toString).collect(joining(",")),
                 key);
     }
 

@@ -9,7 +9,6 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -44,7 +43,9 @@ final class VerifyCommand extends RemoteCommand implements Callable<Integer> {
         if (!output.isJson()) {
             output.list(report.path("shards"), "ledger_shard", "entries", "accounts", "replicas_checked", "head");
             for (JsonNode shard : report.path("shards")) {
-                shard.path("faults").forEach(fault -> Output.OUT.println("FAULT on shard " + shard.path("ledger_shard") + ": " + fault.asString()));
+                shard.path("faults")
+                        .forEach(fault -> Output.OUT.println(
+                                "FAULT on shard " + shard.path("ledger_shard") + ": " + fault.asString()));
             }
         }
         output.say(report, passed ? "PASS" : "FAIL");

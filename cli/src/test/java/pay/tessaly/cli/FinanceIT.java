@@ -91,7 +91,7 @@ class FinanceIT {
                 .containsExactly("run-june");
         assertThat(send("PUT", "/v1/payout-runs/june", "{'currency':'USD'}").status())
                 .isEqualTo(409);
-        assertThat(tpay(0, "payout-run", "list")).contains("\"id\":\"june\",\"status\":\"completed\"");
+        assertThat(tpay(0, "payout-run", "list", "--json")).contains("\"id\":\"june\",\"status\":\"completed\"");
         assertThat(tpay(0, "verify")).endsWith("PASS\n");
     }
 
@@ -157,7 +157,8 @@ class FinanceIT {
             "--credit=seller:shop:payable",
             "--currency=EUR",
             "--amount=25",
-            "--reason==SUM(A1), \"oops\""
+            "--reason==SUM(A1), \"oops\"",
+            "--json"
         };
         assertThat(tpay(0, adjust)).contains("\"key\" : \"admin\"").isEqualTo(tpay(0, adjust));
 

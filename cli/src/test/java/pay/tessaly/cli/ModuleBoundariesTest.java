@@ -91,6 +91,11 @@ class ModuleBoundariesTest {
     }
 
     @Test
+    void clientNeedsNoneOfTheProduct() {
+        forbid(new String[] {"pay.tessaly.client.."}, BASE, MONEY, CLUSTER, HTTP, SERVER, GATEWAY, LOAD);
+    }
+
+    @Test
     void consensusLibraryStaysInOnePackage() {
         noClasses()
                 .that()

@@ -101,7 +101,7 @@ class OperationsIT {
         onEveryNode(node -> new AdminClient(node, key).get("/v1/node").status() == 401);
         assertThat(tpay(1, Map.of(), "keys", "create", "leaked", "--scope=admin"))
                 .contains("has or had this name");
-        assertThat(tpay(0, Map.of(), "keys", "list")).containsPattern("leaked +read-only +revoked");
+        assertThat(tpay(0, Map.of(), "keys", "list")).containsPattern("leaked +read-only +true");
         assertThat(storedBytes()).contains("key/leaked/").doesNotContain(key.substring(4));
     }
 
@@ -120,7 +120,9 @@ class OperationsIT {
     @Test
     void aPauseRefusesNewCheckoutsAndLetsOpenOnesFinish() throws Exception {
         admin.send("PUT", "/v1/checkouts/open?wait=20&until=authorized", MANUAL_ORDER);
-        assertThat(tpay(0, Map.of(), "pause")).contains("checkouts: paused", "payouts: open");
+        assertThat(tpay(0, Map.of(), "pause"))
+                .containsPattern("checkouts: +paused")
+                .containsPattern("payouts: +open");
         onEveryNode(node -> new AdminClient(node, SECRETS.adminKey())
                 .get("/v1/intake")
                 .text()

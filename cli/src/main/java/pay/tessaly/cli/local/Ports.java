@@ -31,12 +31,11 @@ public record Ports(int first, int nodes) {
                 && IntStream.range(0, nodes).allMatch(i -> isFree(http(i)) && isFree(listen(i)) && isFree(relay(i)));
     }
 
+    /** Without TLS. */
     public List<URI> nodeUrls() {
-        return IntStream.range(0, nodes).mapToObj(node -> url(http(node))).toList();
-    }
-
-    static URI url(int port) {
-        return URI.create("http://" + address(port));
+        return IntStream.range(0, nodes)
+                .mapToObj(node -> URI.create("http://" + address(http(node))))
+                .toList();
     }
 
     int gateway() {

@@ -1,0 +1,137 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.client.Checkout;
+import pay.tessaly.client.Order;
+import pay.tessaly.client.Payout;
+import pay.tessaly.client.Refund;
+import pay.tessaly.client.Tessaly;
+import pay.tessaly.client.Wait;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A newcomer's first commands, and the Java client, against {@code up}. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PaymentCommandsIT {
+    private static final String BUY = "checkout create %s --shopper u-1 --currency USD --token %s --leg %s";
+    private static final Wait WAIT = Wait.untilFinal(Duration.ofMinutes(2));
+
+    private Path folder;
+    private Tpay up;
+    private String urls;
+    private String key;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException, InterruptedException {
+        folder = temporary;
+        up = Tpay.start(folder, "up");
+        urls = up.await("export TPAY_URL=(\\S+)\\s");
+        key = up.await("export TPAY_KEY=(\\S+)\\s");
+    }
+
+    @AfterAll
+    void stop() {
+        up.close();
+    }
+
+    @Test
+    void theLinesThatUpPrintsTakeAPaymentRefundItAndPayTheSeller() throws Exception {
+        assertThat(tpay(0, up.await("./tpay (checkout create .*)\\n")))
+                .containsPattern("status: +completed")
+                .containsPattern("s-17 +2599 +260 +193 +captured");
+        assertThat(tpay(0, up.await("./tpay (checkout refund .*)\\n"))).containsPattern("status: +succeeded");
+        assertThat(tpay(0, up.await("./tpay (payout create .*)\\n"))).containsPattern("status: +paid");
+        assertThat(tpay(0, up.await("./tpay (balance .*)\\n"))).containsPattern("USD +733 +0");
+
+        assertThat(JsonMapper.shared()
+                        .readTree(tpay(0, "balance seller:s-17:payable --currency usd --json"))
+                        .path("balance")
+                        .asLong())
+                .isEqualTo(733);
+        assertThat(tpay(1, "payout create s-17 greedy --currency USD --amount 734"))
+                .contains("greedy ended as failed: insufficient_funds");
+        assertThat(tpay(0, "payout list s-17 --json").lines()).hasSize(2);
+    }
+
+    @Test
+    void aManualCheckoutIsCapturedOrCanceled() throws Exception {
+        for (String id : List.of("kept", "dropped")) {
+            assertThat(tpay(0, BUY.formatted(id, "tok_visa", "s-2:100 --manual")))
+                    .containsPattern("status: +authorized");
+        }
+        tpay(0, "checkout capture kept");
+        tpay(0, "checkout cancel dropped");
+        assertThat(tpay(1, "checkout cancel kept")).contains("refund it instead");
+        assertThat(tpay(0, "checkout get dropped")).containsPattern("reason: +canceled");
+    }
+
+    @Test
+    void theExitStatusTellsDeclinedFromUnsettled() throws Exception {
+        assertThat(tpay(1, BUY.formatted("no", "tok_decline", "s-3:100"))).contains("authorization_declined");
+        assertThat(tpay(3, BUY.formatted("slow", "tok_slow_capture", "s-3:100 --wait 1")))
+                .contains("slow is saved, and still");
+        assertThat(tpay(2, BUY.formatted("bad", "tok_visa", "s-3:12.50"))).contains("whole minor units");
+    }
+
+    @Test
+    void elsewhereTheCommandsNeedTheExports() throws Exception {
+        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        assertThat(Tpay.start(elsewhere, "balance", "s-0").expectExit(1)).contains("set TPAY_URL");
+        Tpay.start(elsewhere, Map.of("TPAY_URL", urls, "TPAY_KEY", key), "balance", "s-0")
+                .expectExit(0);
+        assertThat(tpay(1, "balance s-0 --url " + urls))
+                .as("the saved key isn't sent to an address that someone typed")
+                .contains("set TPAY_KEY");
+    }
+
+    @Test
+    void theJavaClientChargesOnceThoughANodeIsKilled() throws Exception {
+        int count = 200;
+        Order order = new Order("u-2", "EUR", "tok_visa", List.of(new Order.Leg("s-4", 100, 10, 0)));
+        try (Tessaly client =
+                        new Tessaly(Stream.of(urls.split(",")).map(URI::create).toList(), key);
+                ExecutorService shoppers = Executors.newFixedThreadPool(16)) {
+            List<Future<Checkout>> checkouts = IntStream.range(0, count)
+                    .mapToObj(i -> shoppers.submit(() -> client.createCheckout("java-" + i, order, WAIT)))
+                    .toList();
+            checkouts.get(count / 4).get();
+            up.process()
+                    .children()
+                    .filter(child ->
+                            List.of(child.info().arguments().orElseThrow()).contains("--name=n3"))
+                    .findFirst()
+                    .orElseThrow()
+                    .destroyForcibly();
+            for (Future<Checkout> checkout : checkouts) {
+                assertThat(checkout.get().status()).isEqualTo(Checkout.Status.COMPLETED);
+            }
+
+            assertThat(client.createRefund("java-0", "r", "s-4", 100, WAIT).status())
+                    .isEqualTo(Refund.Status.SUCCEEDED);
+            assertThat(client.createPayout("s-4", "p", "EUR", 90, WAIT).status())
+                    .isEqualTo(Payout.Status.PAID);
+            assertThat(client.getBalance("seller:s-4:payable", "EUR").balance()).isEqualTo((count - 2) * 90);
+        }
+    }
+
+    private String tpay(int status, String line) throws IOException, InterruptedException {
+        return Tpay.start(folder, line.split(" ")).expectExit(status);
+    }
+}
