@@ -5,6 +5,7 @@ import java.util.List;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -17,6 +18,12 @@ public final class Suites {
 
     public static final List<Listed> ALL = List.of(
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
+            new Listed(
+                    new Suite(
+                            "finance",
+                            time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
+                            Suites::finance),
+                    60),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 3, new Faults(world))), 2));
 
     private Suites() {}
@@ -42,6 +49,11 @@ public final class Suites {
         List<Scenario> parts = new ArrayList<>(List.of(more));
         parts.addAll(List.of(new Payments(world, meanGapMs), new Fence(world), new ReplicasAgree(world)));
         return parts;
+    }
+
+    /** It has sales of its own, since the payment checks know only the payouts that clients ask for. */
+    private static List<Scenario> finance(World world) {
+        return List.of(new Faults(world), new Fence(world), new ReplicasAgree(world), new FinanceTeam(world));
     }
 
     /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */
