@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
@@ -24,7 +25,10 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
                             Suites::finance),
                     60),
-            new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 3, new Faults(world))), 2));
+new Listed(
+                    new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
+                    200),
+            new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
     private Suites() {}
 
@@ -54,6 +58,10 @@ public final class Suites {
     /** It has sales of its own, since the payment checks know only the payouts that clients ask for. */
     private static List<Scenario> finance(World world) {
         return List.of(new Faults(world), new Fence(world), new ReplicasAgree(world), new FinanceTeam(world));
+}
+
+    private static Shape electionShape(Timeline time) {
+        return Shape.small(time).withNodes(3, 0).withShards(1, 1).withFaultyMs(15_000);
     }
 
     /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */

@@ -1,11 +1,13 @@
 package pay.tessaly.simulation.check;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import pay.tessaly.simulation.payments.Evidence;
 import pay.tessaly.simulation.payments.Resource;
 import pay.tessaly.simulation.world.Reply;
@@ -26,23 +28,33 @@ public final class ReadsMoveForward {
     public static void check(Evidence evidence) {
         evidence.resources().forEach(resource -> checkStatuses(resource.sightings()));
         List<Acknowledged> acknowledged = acknowledged(evidence);
-        for (Reply read : evidence.balanceReads()) {
-            for (String side : List.of("debit", "credit")) {
-                long least = Postings.sum(
-                        acknowledged.stream()
-                                .filter(each -> each.atUs < read.sentUs())
-                                .map(Acknowledged::entry),
-                        read,
-                        side);
-                long most = Postings.sum(evidence.journal().stream(), read, side);
-                long shown = read.number(side + 's');
-                Violation.unless(
-                        least <= shown && shown <= most, "%ss should be from %d to %d in %s", side, least, most, read);
-            }
-        }
+        evidence.balanceReads().stream()
+                .collect(Collectors.groupingBy(read -> read.request().target()))
+                .values()
+                .forEach(reads -> {
+                    checkBalances(reads, "debit", acknowledged, evidence.journal());
+                    checkBalances(reads, "credit", acknowledged, evidence.journal());
+                });
         Violation.unless(
                 bySeller(evidence.followedJournal()).equals(bySeller(evidence.journal())),
                 "following the journal's cursor gave other entries than a fresh read");
+    }
+
+    /** @param reads all of one account in one currency */
+    private static void checkBalances(
+            List<Reply> reads, String side, List<Acknowledged> acknowledged, List<JsonNode> journal) {
+        long most = Postings.sum(journal.stream(), reads.getFirst(), side);
+        long least = 0;
+        int next = 0;
+        for (Reply read :
+                reads.stream().sorted(Comparator.comparingLong(Reply::sentUs)).toList()) {
+            for (; next < acknowledged.size() && acknowledged.get(next).atUs < read.sentUs(); next++) {
+                least += Postings.sum(Stream.of(acknowledged.get(next).entry), read, side);
+            }
+            long shown = read.number(side + 's');
+            Violation.unless(
+                    least <= shown && shown <= most, "%ss should be from %d to %d in %s", side, least, most, read);
+        }
     }
 
     private static void checkStatuses(List<Reply> sightings) {
@@ -78,6 +90,7 @@ public final class ReadsMoveForward {
                 answer.ifPresent(reply -> acknowledged.add(new Acknowledged(reply.receivedUs(), entry)));
             }
         }
+        acknowledged.sort(Comparator.comparingLong(Acknowledged::atUs));
         return acknowledged;
     }
 

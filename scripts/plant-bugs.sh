@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Shows that the simulation finds bugs. Each is planted in a temporary copy of one source file.
+# Usage: [SEEDS=20000] scripts/plant-bugs.sh [NAME...]
+set -euo pipefail
+source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/simulation.sh"
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+wanted=" $* "
+missed=0
+
+# plant NAME SUITE FILE OLD NEW [OLD NEW...]
+plant() {
+  local name=$1 suite=$2 file source first
+  [[ $wanted == "  " || $wanted == *" $name "* ]] || return 0
+  file=$(find ./*/src/main -path "*/$3.java")
+  source=$(<"$file")
+  shift 3
+  while (($#)); do
+    [[ $source == *"$1"* ]] || fail "$name: $file no longer has the text: $1"
+    source=${source//"$1"/"$2"}
+    shift 2
+  done
+  mkdir "$scratch/$name"
+  echo "$source" >"$scratch/$name/${file##*/}"
+  "$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$classpath" -d "$scratch/$name" "$scratch/$name/${file##*/}"
+  simulate "$scratch/$name:$classpath" "$suite" --seeds "${SEEDS:-20000}" >"$scratch/$name.log" || true
+  if first=$(grep '^seed ' "$scratch/$name.log" | sort -n -k2 | sed -n 1p); then
+    printf '%-22s %.170s\n' "$name" "$first"
+  else
+    printf '%-22s NOT FOUND: %s\n' "$name" "$(tail -1 "$scratch/$name.log")"
+    missed=1
+  fi
+}
+
+plant no-fsync faults store/Wal 'target.sync();' ''
+plant no-fence faults gateway/Resolution '!driver.leader().holdsLease()' false
+plant new-key-on-retry faults gateway/HttpGateway 'References.key(reference)' 'References.key(reference) + ++sent' \
+  'private final References references;' 'private final References references; private int sent;'
+plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
+plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
+
+# The restart rule, a part at a time.
+plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
+plant one-report elections replica/RestartRule 'reports.size() < Shard.SLOTS - 1' false
+plant no-peer-term elections replica/RestartRule 'log.raiseTerm(each.term)' '{}'
+plant no-nonce elections replica/RestartRule 'report.nonce != nonce || ' ''
+plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
+plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
+
+# The fence, a part at a time.
+plant long-lease elections raft/Consensus 'LEASE_MS = 600' 'LEASE_MS = 1000'
+plant lease-from-answer elections replica/Leadership 'confirmedMs = round.sentMs' 'confirmedMs = loop.nowMs()'
+plant no-wait-after-start elections raft/Consensus 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
+plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
+
+# Storage, reads and the gateway's keys.
+plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
+  'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
+plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
+plant unconfirmed-reads elections replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
+plant replay-forgotten-key faults gateway/Resolution ' || nowMs >= safeUntilMs' ''
+plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
+
+exit "$missed"

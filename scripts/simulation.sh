@@ -1,0 +1,12 @@
+# shellcheck shell=bash
+# Sourced by simulate.sh and plant-bugs.sh. Builds the simulation and sets $classpath.
+cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.." || exit
+source scripts/jdk.sh
+need_maven
+mvn -B -q -T 1C -Dquick -pl simulation -am package </dev/null >&2
+classpath=simulation/target/quick/classes:$(<simulation/target/quick/classpath)
+
+simulate() {
+  "$JAVA_HOME/bin/java" -ea:io.microraft... -XX:+UseParallelGC -Xmn1g -Xmx8g --sun-misc-unsafe-memory-access=allow \
+    -cp "$1" pay.tessaly.simulation.SimulateCommand "${@:2}"
+}
