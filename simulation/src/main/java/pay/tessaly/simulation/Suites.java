@@ -25,7 +25,7 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
                             Suites::finance),
                     60),
-new Listed(
+            new Listed(
                     new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
                     200),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
@@ -58,7 +58,7 @@ new Listed(
     /** It has sales of its own, since the payment checks know only the payouts that clients ask for. */
     private static List<Scenario> finance(World world) {
         return List.of(new Faults(world), new Fence(world), new ReplicasAgree(world), new FinanceTeam(world));
-}
+    }
 
     private static Shape electionShape(Timeline time) {
         return Shape.small(time).withNodes(3, 0).withShards(1, 1).withFaultyMs(15_000);
