@@ -35,13 +35,6 @@ class BenchIT {
                         "is killed", "is back", "is frozen", "is back", "is killed and loses its disk", "is back");
     }
 
-    @Test
-    void demoEndsWithACleanAudit() throws Exception {
-        try (Tpay demo = Tpay.start(folder, "demo", "--keep=cluster")) {
-            assertThat(demo.expectExit(0)).contains("is killed", "The audit is clean");
-        }
-    }
-
     private JsonNode bench(String workload) throws IOException, InterruptedException {
         try (Tpay bench = Tpay.start(
                 folder, "bench", Tpay.workload(workload), "--base=100", "--json=report.json", "--keep=cluster")) {

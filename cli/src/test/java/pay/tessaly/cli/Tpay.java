@@ -18,9 +18,14 @@ record Tpay(Process process, Path log) implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     static Tpay start(Path folder, Map<String, String> environment, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
+        return startProgram(LAUNCHER.toString(), folder, environment, arguments);
+    }
+
+    static Tpay startProgram(String program, Path folder, Map<String, String> environment, String... arguments)
+            throws IOException {
+        List<String> command = new ArrayList<>(List.of(program));
         command.addAll(List.of(arguments));
-        Path log = Files.createTempFile(folder, arguments[0], ".log");
+        Path log = Files.createTempFile(folder, "command", ".log");
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
@@ -36,7 +41,11 @@ record Tpay(Process process, Path log) implements AutoCloseable {
     }
 
     static String workload(String name) {
-        return LAUNCHER.resolveSibling("workloads").resolve(name + ".json").toString();
+        return inCheckout("workloads/" + name + ".json");
+    }
+
+    static String inCheckout(String path) {
+        return LAUNCHER.resolveSibling(path).toString();
     }
 
     /** Returns everything that it printed. */
