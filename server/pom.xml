@@ -42,4 +42,16 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../console/src/main</directory>
+        <targetPath>console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

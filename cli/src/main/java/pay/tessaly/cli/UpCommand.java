@@ -7,11 +7,15 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
+import pay.tessaly.cli.sandbox.Sandbox;
+import pay.tessaly.cli.sandbox.SandboxServer;
+import pay.tessaly.server.console.SandboxRoutes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,10 +36,15 @@ final class UpCommand implements Callable<Integer> {
             throw new CommandFailure("the ports of the cluster in %s (from %d) are in use. Is it running already?"
                     .formatted(folder, state.ports().first()));
         }
-        try (LocalCluster cluster = new LocalCluster(LocalCluster.Spec.plain(folder, state.ports(), state.secrets()))) {
+        try (SandboxServer controls = new SandboxServer(state.secrets().adminKey());
+                LocalCluster cluster = new LocalCluster(
+                        LocalCluster.Spec.plain(folder, state.ports(), state.secrets()),
+                        false,
+                        Map.of(SandboxRoutes.URL_VARIABLE, controls.url().toString()))) {
             OnInterrupt.close(cluster);
             System.out.println("Starting the simulated gateway and three nodes...");
             cluster.start();
+            controls.serve(new Sandbox(cluster, state.secrets().gatewayKey()));
             printWelcome(cluster, state.secrets().adminKey());
             reportCrashes(cluster);
             throw new CommandFailure("every node has exited");
@@ -47,6 +56,7 @@ final class UpCommand implements Callable<Integer> {
                 """
 
                 Tessaly Pay is serving.
+                  Console:  %s/#key=%s
                   Nodes:    %s
                   Key:      %s
                   Gateway:  %s (simulated; it forgets its operations when stopped)
@@ -68,6 +78,8 @@ final class UpCommand implements Callable<Integer> {
 
                 Ctrl-C stops everything and keeps the data.
                 """,
+                cluster.nodeUrls().getFirst(),
+                key,
                 cluster.nodeUrls().stream().map(URI::toString).collect(joining("  ")),
                 key,
                 cluster.gatewayUrl(),
@@ -81,7 +93,9 @@ final class UpCommand implements Callable<Integer> {
     /** The rest keep running when one process dies, so that people can try killing a node. */
     private static void reportCrashes(LocalCluster cluster) throws InterruptedException {
         Set<String> reported = new HashSet<>();
-        while (cluster.nodes().stream().anyMatch(node -> node.process().crash().isEmpty())) {
+        while (cluster.nodes().stream()
+                .anyMatch(node ->
+                        node.process().isRunning() || node.process().crash().isEmpty())) {
             Thread.sleep(CRASH_POLL);
             cluster.crashes().stream().filter(reported::add).forEach(System.err::println);
         }

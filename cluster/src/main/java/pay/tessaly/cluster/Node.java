@@ -32,6 +32,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.store.Storage;
+import pay.tessaly.cluster.survey.Survey;
 
 /** One member of a cluster. It spreads its replicas over its lanes, and gets each letter to the lane that it is for. */
 public final class Node {
@@ -45,6 +46,7 @@ public final class Node {
     private final AtomicBoolean leaving = new AtomicBoolean();
     private final Storage storage;
     private final Membership membership;
+    private final Survey survey;
     private final Replicas.Shared shared;
     private final Set<String> turnedAway = ConcurrentHashMap.newKeySet();
 
@@ -68,6 +70,7 @@ public final class Node {
             lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
         }
         membership = new Membership(lanes.getFirst(), self, config.seeds(), host, leaving::get, this::place);
+        survey = new Survey(lanes.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
@@ -143,7 +146,7 @@ public final class Node {
 
     private int laneOf(Letter letter) {
         return switch (letter.type()) {
-            case GOSSIP -> 0;
+            case GOSSIP, SURVEY -> 0;
             case ANSWER -> letter.target() % lanes.size();
             case WRITE, READ, FETCH, PEER -> laneOfShard.getOrDefault(letter.target(), 0);
         };
@@ -152,6 +155,7 @@ public final class Node {
     private void deliver(Lane lane, String from, Letter letter) {
         switch (letter.type()) {
             case GOSSIP -> membership.receive(from, letter.body());
+            case SURVEY -> survey.receive(from, letter.body());
             case ANSWER -> lane.router().onAnswer(letter.body());
             case WRITE, READ, FETCH, PEER -> replicas.get(lane.index()).deliver(from, letter);
         }
@@ -215,6 +219,10 @@ public final class Node {
 
     public Member self() {
         return self;
+    }
+
+    public Survey survey() {
+        return survey;
     }
 
     public View view() {

@@ -26,6 +26,8 @@ import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
+import pay.tessaly.http.Protocol;
+import pay.tessaly.server.console.SandboxRoutes;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.metrics.Metric;
 import picocli.CommandLine.Command;
@@ -86,7 +88,13 @@ public final class NodeCommand implements Callable<Integer> {
                 host,
                 lane -> options.gateways.stream()
                         .map(url -> endpoint(loops.get(lane), url))
-                        .toList());
+                        .toList(),
+                SandboxRoutes.at(
+                        System.getenv(SandboxRoutes.URL_VARIABLE),
+                        config.adminKey(),
+                        url -> loops.stream()
+                                .map(loop -> endpoint(new HttpClient(loop, url, null, Protocol.HTTP_1_1)))
+                                .toList()));
         watchExpiry(server, clients, "clients");
         watchExpiry(server, peers, "nodes");
         network.listen(group, listen, server.node()::receive);
@@ -112,7 +120,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url) {
-        HttpClient client = new HttpClient(loop, url, null);
+        return endpoint(new HttpClient(loop, url, null));
+    }
+
+    private static HttpGateway.Endpoint endpoint(HttpClient client) {
         return (request, timeoutMs, then) ->
                 client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
     }

@@ -20,6 +20,7 @@ import pay.tessaly.server.api.JournalExport;
 import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.finance.AdjustmentRoutes;
 import pay.tessaly.server.finance.HoldRoutes;
 import pay.tessaly.server.finance.RunRoutes;
@@ -43,6 +44,12 @@ public final class Server {
 
     /** @param endpoints gives each lane its own clients for the gateway's addresses */
     public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints) {
+        this(config, host, endpoints, List.of());
+    }
+
+    /** @param sandbox the routes that only the nodes of {@code tpay up} have */
+    public Server(
+            ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, List<Route> sandbox) {
         this.config = config;
         this.endpoints = endpoints;
         meters = new NodeMeters(host);
@@ -64,6 +71,7 @@ public final class Server {
         routes.add(JournalExport.ROUTE);
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());
+        routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
         api = new Api(node, config.adminKey(), routes);
     }
 

@@ -31,6 +31,7 @@ public final class LocalCluster implements Closeable {
 
     private final Spec spec;
     private final @Nullable Authority authority;
+    private final Map<String, String> nodeVariables;
     private final Child gateway;
     private final List<LocalNode> nodes;
     private final @Nullable Relays relays;
@@ -59,6 +60,12 @@ public final class LocalCluster implements Closeable {
 
     /** With {@code tls}, every connection uses it, and this process comes to trust the cluster's authority. */
     public LocalCluster(Spec spec, boolean tls) throws IOException {
+        this(spec, tls, Map.of());
+    }
+
+    /** @param nodeVariables more environment variables for each node */
+    public LocalCluster(Spec spec, boolean tls, Map<String, String> nodeVariables) throws IOException {
+        this.nodeVariables = nodeVariables;
         this.spec = spec;
         Files.createDirectories(spec.folder());
         authority = tls ? new Authority(spec.folder().resolve("certs")) : null;
@@ -161,6 +168,7 @@ public final class LocalCluster implements Closeable {
                 "--gateway=" + gatewayUrl(),
                 "--gateway-key-ttl=" + keyTtl());
         Map<String, String> environment = new HashMap<>(spec.secrets().environment());
+        environment.putAll(nodeVariables);
         String javaOptions = System.getenv("TPAY_NODE_JAVA_OPTS");
         if (javaOptions != null) {
             environment.put("TPAY_JAVA_OPTS", javaOptions.replace("{name}", name));

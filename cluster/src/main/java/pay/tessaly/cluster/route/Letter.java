@@ -18,7 +18,9 @@ public record Letter(Type type, int target, Decoder body) {
         /** Between the replicas of a shard. */
         PEER,
         /** Between nodes, about the cluster itself. */
-        GOSSIP;
+        GOSSIP,
+        /** A question for every node, or its answer. */
+        SURVEY;
 
         static final List<Type> ALL = List.of(values());
     }

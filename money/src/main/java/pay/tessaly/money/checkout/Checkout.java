@@ -206,7 +206,7 @@ public final class Checkout implements Saga {
 
     @Override
     public boolean mayBePacked() {
-        return phase != Phase.POSTING;
+        return unposted == 0;
     }
 
     @Override
@@ -247,6 +247,14 @@ public final class Checkout implements Saga {
 
     public long createdAtMs() {
         return createdAtMs;
+    }
+
+    /** When it began to wait for what it waits for now. A call that needed a second attempt counts from the start. */
+    public long waitingSinceMs() {
+        long[] sinceMs = {changedAtMs};
+        forEachOpenCall(
+                call -> sinceMs[0] = Math.min(sinceMs[0], call.ref().attempt() == 1 ? call.sinceMs() : createdAtMs));
+        return sinceMs[0];
     }
 
     /** For a final checkout, when it finished. */

@@ -141,6 +141,11 @@ public final class Orchestrator implements Book {
         return checkouts.active().filter(checkout -> checkout.phase() == Checkout.Phase.POSTING);
     }
 
+    /** All that wait for the ledger are among them. */
+    public Stream<Checkout> unpackedCheckouts() {
+        return checkouts.active();
+    }
+
     public int openCheckoutCount() {
         return checkouts.openCount();
     }

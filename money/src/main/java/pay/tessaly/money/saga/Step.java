@@ -69,6 +69,11 @@ public final class Step implements Encodable {
         return attempt;
     }
 
+    /** When an open attempt was decided on. */
+    public long sinceMs() {
+        return sinceMs;
+    }
+
     /** The gateway's id, once the outcome is known. */
     public String operation() {
         return operation;

@@ -189,6 +189,11 @@ public final class Exchange {
         }
     }
 
+    /** Like {@link #run}, from another lane. */
+    public void resume(Runnable step) {
+        lane.loop().execute(() -> run(step));
+    }
+
     /** Runs one step. Nothing here holds any of a shard's state, so a bug fails this request and not the node. */
     public void run(Runnable step) {
         try {

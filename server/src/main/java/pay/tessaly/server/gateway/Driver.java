@@ -2,6 +2,7 @@ package pay.tessaly.server.gateway;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
@@ -56,6 +57,19 @@ public final class Driver {
         if (resolution != null) {
             resolution.end(true);
         }
+    }
+
+    public void forEachCall(Consumer<GatewayCall> action) {
+        open.values().forEach(resolution -> action.accept(resolution.call()));
+    }
+
+    public Optional<CallProgress> progress(OperationRef ref) {
+        return Optional.ofNullable(open.get(ref)).map(Resolution::progress);
+    }
+
+    /** Ends an open call's pause, if it is in one. */
+    public void hurry(OperationRef ref) {
+        Optional.ofNullable(open.get(ref)).ifPresent(Resolution::hurry);
     }
 
     /** A decision is true for ever, so one that comes after the tenure is passed on. A dead key's proof isn't. */

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.server.gateway.CallProgress.Activity;
+import pay.tessaly.server.metrics.Meters.CallResult;
 
 /**
  * Drives one gateway call to its outcome, without ever letting its key move money twice.
@@ -43,6 +45,14 @@ final class Resolution {
     private boolean unknown;
     private boolean over;
 
+    private Activity activity = Activity.QUEUED;
+    private @Nullable CallResult lastResult;
+    private int requests;
+    private long pauseEndMs;
+
+    /** Rises whenever a pause ends, so that the timer of one that was cut short does nothing. */
+    private int wakes;
+
     /** @param ageMs at least as long as has passed since the intent was committed */
     Resolution(Driver driver, GatewayCall call, long ageMs) {
         this.driver = driver;
@@ -71,10 +81,35 @@ final class Resolution {
 
     void startAfter(long delayMs) {
         if (delayMs == 0) {
-            driver.desk().enqueue(this);
+            wake(wakes);
         } else {
-            driver.loop().schedule(delayMs, () -> driver.desk().enqueue(this));
+            activity = Activity.PAUSED;
+            pauseEndMs = driver.loop().nowMs() + delayMs;
+            int wakesBefore = wakes;
+            driver.loop().schedule(delayMs, () -> wake(wakesBefore));
         }
+    }
+
+    private void wake(int wakesBefore) {
+        if (wakes == wakesBefore) {
+            wakes++;
+            activity = Activity.QUEUED;
+            driver.desk().enqueue(this);
+        }
+    }
+
+    /** Safe at any time: pauses only spare the gateway, and {@link #proceed} alone decides what may be sent. */
+    void hurry() {
+        if (activity == Activity.PAUSED) {
+            wake(wakes);
+        }
+    }
+
+    CallProgress progress() {
+        long leftMs = activity == Activity.PAUSED
+                ? Math.max(0, pauseEndMs - driver.loop().nowMs())
+                : 0;
+        return new CallProgress(call.ref(), activity, requests, lastResult, unknown, leftMs);
     }
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
@@ -89,12 +124,16 @@ final class Resolution {
         Gateway gateway = driver.desk().gateway();
         long nowMs = driver.loop().nowMs();
         Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
+        requests++;
         if (pending != null) {
+            activity = Activity.POLLING;
             gateway.read(call.ref(), pending, then);
         } else if (provableAtMs != NEVER || nowMs >= safeUntilMs) {
+            activity = Activity.SEARCHING;
             gateway.search(call.ref(), then);
         } else {
             lastSentMs = nowMs;
+            activity = Activity.SENDING;
             gateway.send(call, then);
         }
         return true;
@@ -102,6 +141,9 @@ final class Resolution {
 
     private void onSighting(Sighting sighting, long askedMs) {
         driver.desk().observe(sighting, askedMs);
+        lastResult = sighting.result();
+        // Whatever doesn't end in a report goes on to pause or queue.
+        activity = Activity.SAVING;
         switch (sighting) {
             case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
             case Sighting.Pending(String operation) -> {

@@ -29,6 +29,22 @@ public final class Readings implements Encodable {
         return this;
     }
 
+    /** The gauges as they are, and each counter's growth times {@code scale}. Counters that didn't grow are left out. */
+    public Readings growthSince(Readings earlier, double scale) {
+        Readings growth = new Readings();
+        values.forEach((metric, series) -> series.forEach((labels, cells) -> {
+            long[] before = earlier.series(metric).getOrDefault(labels, new long[cells.length]);
+            if (metric.type() != Metric.Type.COUNTER && metric.type() != Metric.Type.TIMES) {
+                growth.add(metric, labels, cells);
+            } else if (!Arrays.equals(before, cells)) {
+                long[] grown = new long[cells.length];
+                Arrays.setAll(grown, cell -> Math.round((cells[cell] - before[cell]) * scale));
+                growth.add(metric, labels, grown);
+            }
+        }));
+        return growth;
+    }
+
     /** For each list of {@link Metric#labels}' values, one number or the cells of a {@link Times}. */
     public Map<List<String>, long[]> series(Metric metric) {
         return Collections.unmodifiableMap(values.getOrDefault(metric, Map.of()));

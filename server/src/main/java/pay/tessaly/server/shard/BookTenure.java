@@ -27,7 +27,7 @@ abstract class BookTenure implements Tenure, Effects {
     final Site site;
     final Leader leader;
     private final Book book;
-    private final Driver driver;
+    final Driver driver;
     private final Watches watches;
     private boolean ended;
 

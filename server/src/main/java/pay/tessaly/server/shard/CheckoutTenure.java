@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.Reply;
@@ -22,12 +23,14 @@ final class CheckoutTenure extends BookTenure {
 
     private final Orchestrator orchestrator;
     private final OutboxRelay relay;
+    private final Inspector inspector;
     private final Runnable stopMeasuring;
     private long nextExpiryMs = Long.MIN_VALUE;
 
     CheckoutTenure(Site site, Leader leader, Orchestrator orchestrator) {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
+        inspector = new Inspector(orchestrator, driver);
         relay = new OutboxRelay(site, leader, orchestrator.outbox());
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
@@ -65,7 +68,18 @@ final class CheckoutTenure extends BookTenure {
 
     @Override
     Reply answer(Query query) {
+        if (query instanceof Query.Inspect inspect) {
+            return inspector.answer(inspect.query(), site.lane().loop().wallMs());
+        }
         return Verdict.NOT_FOUND;
+    }
+
+    @Override
+    public void changed(Saga saga) {
+        super.changed(saga);
+        if (saga instanceof Checkout checkout && checkout.isFinal()) {
+            inspector.finished(checkout);
+        }
     }
 
     @Override

@@ -48,6 +48,8 @@ public sealed interface Query extends Encodable {
     /** Tells the leader which trace a saga belongs to, for its log. */
     record Trace(String key, String traceId) implements Query {}
 
+    record Inspect(InspectionQuery query) implements Query {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -59,6 +61,7 @@ public sealed interface Query extends Encodable {
             case Verify(String id, Head earlier) -> earlier.write(out.number(22).text(id));
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
+            case Inspect(InspectionQuery query) -> query.write(out.number(50));
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -76,6 +79,7 @@ public sealed interface Query extends Encodable {
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
             case 40 -> new Trace(in.text(), in.text());
+            case 50 -> new Inspect(InspectionQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };
     }

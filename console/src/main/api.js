@@ -1,0 +1,79 @@
+// Calls to the node that served this page. The key is kept for this tab only, and is never put in a cookie.
+
+/** @import { Session } from "./types.js" */
+
+const KEY_ITEM = "tpay-key";
+const TIMEOUT_MS = 15_000;
+
+export class Problem extends Error {
+  /**
+   * @param {number} status 0 if no answer came
+   * @param {string} detail
+   */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** @type {Session} */
+export let session;
+
+export const hasKey = () => sessionStorage.getItem(KEY_ITEM) !== null;
+
+/** @param {string} [key] the stored one, if left out */
+export async function signIn(key) {
+  if (key !== undefined) {
+    if (!/^[ -~]+$/.test(key)) {
+      throw new Problem(401, "a key has only ASCII characters");
+    }
+    sessionStorage.setItem(KEY_ITEM, key);
+  }
+  session = await get("/v1/session");
+}
+
+export const forgetKey = () => sessionStorage.removeItem(KEY_ITEM);
+
+export function signOut() {
+  forgetKey();
+  location.reload();
+}
+
+/** A template tag that escapes what is put into a path. @type {(parts: TemplateStringsArray, ...values: string[]) => string} */
+export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
+
+/** The query string of those parameters that have a value. @param {Record<string, string | null | undefined>} parameters */
+export function search(parameters) {
+  const query = new URLSearchParams();
+  Object.entries(parameters).forEach(([name, value]) => value && query.set(name, value));
+  return query.size ? `?${query}` : "";
+}
+
+/** @type {(method: string, path: string, body?: object) => Promise<Response>} */
+export async function request(method, path, body) {
+  const response = await fetch(path, {
+    method,
+    headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`, "content-type": "application/json" },
+    body: body && JSON.stringify(body),
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  }).catch(() => {
+    throw new Problem(0, "the node that serves this page didn't answer");
+  });
+  if (!response.ok) {
+    const problem = await response.json().catch(() => ({}));
+    throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`);
+  }
+  return response;
+}
+
+/** @type {<T>(method: string, path: string, body?: object) => Promise<T>} */
+export const call = async (method, path, body) => JSON.parse(await (await request(method, path, body)).text(), exact);
+
+/** @type {<T>(path: string) => Promise<T>} */
+export const get = (path) => call("GET", path);
+
+/** Totals may pass 2^53, where a number would round. @type {(name: string, value: unknown, context?: {source: string}) => unknown} */
+function exact(_, value, context) {
+  return context && Number.isInteger(value) && !Number.isSafeInteger(value) ? BigInt(context.source) : value;
+}

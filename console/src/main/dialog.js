@@ -1,0 +1,77 @@
+// Questions to the user, and word of what came of them.
+
+/** @import { Child } from "./dom.js" */
+import { form, h } from "./dom.js";
+import { sentence } from "./format.js";
+import { button } from "./parts.js";
+
+const TOAST_MS = 5000;
+
+/** Fired on `window` when the page should be read again at once. */
+export const CHANGED = "tpay-changed";
+
+/** @param {string} text */
+function toast(text) {
+  document.querySelector(".toast")?.remove();
+  const shown = h("div.toast", { role: "status" }, text);
+  document.body.append(shown);
+  setTimeout(() => shown.remove(), TOAST_MS);
+}
+
+/** Runs something that needs no question, and tells how it went. @param {() => Promise<string>} action */
+export async function perform(action) {
+  toast(await action().catch(sentence));
+  dispatchEvent(new Event(CHANGED));
+}
+
+/** @type {(label: string, name: string, value?: string) => Element} */
+export const input = (label, name, value) =>
+  h("label.field", {}, label, h("input", { name, value, required: true, autocomplete: "off" }));
+
+/** @type {(label: string, name: string, labels: [value: string, label: string][]) => Element} */
+export const choice = (label, name, labels) =>
+  h(
+    "label.field",
+    {},
+    label,
+    h(
+      "select",
+      { name },
+      labels.map(([value, text]) => h("option", { value }, text)),
+    ),
+  );
+
+/**
+ * Stays open if the action fails, so that the user can send the same request again.
+ *
+ * @param {{title: string, lead: string, verb: string, fields?: Child}} question
+ * @param {(field: (name: string) => string) => Promise<string>} action gives the words for its success
+ */
+export function ask({ title, lead, verb, fields }, action) {
+  const dialog = /** @type {HTMLDialogElement} */ (
+    h("dialog", { "aria-label": title, onclose: () => dialog.remove() })
+  );
+  const error = h("p.error", { role: "alert" });
+  const confirm = h("button.button.primary", {}, verb);
+  /** @param {(name: string) => string} field */
+  const submit = async (field) => {
+    confirm.toggleAttribute("disabled", true);
+    try {
+      toast(await action(field));
+      dialog.close();
+    } catch (failure) {
+      error.textContent = sentence(failure);
+    }
+    confirm.toggleAttribute("disabled", false);
+    dispatchEvent(new Event(CHANGED));
+  };
+  const buttons = h(
+    "div.actions",
+    {},
+    button("Close", () => dialog.close()),
+    confirm,
+  );
+  dialog.append(form("stack", submit, h("h2", {}, title), h("p.quiet", {}, lead), fields, error, buttons));
+  document.body.append(dialog);
+  dialog.showModal();
+}

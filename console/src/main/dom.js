@@ -1,0 +1,85 @@
+// Elements are built here and nowhere else. Every string becomes a text node or an attribute's value, never markup.
+
+/** @typedef {Node | string | false | null | undefined} Leaf */
+/** @typedef {Leaf | Leaf[] | Leaf[][]} Child */
+/** @typedef {Record<string, string | number | boolean | undefined | ((event: Event) => unknown)>} Attributes */
+
+const SVG = "http://www.w3.org/2000/svg";
+const SVG_TAGS = new Set(["svg", "g", "path", "line", "rect", "circle", "text", "title"]);
+const HANDLERS = ["onclick", "onsubmit", "onchange"];
+
+/**
+ * @param {string} selector a tag and its classes, such as `div.card.wide`
+ * @param {Attributes} [attributes]
+ * @param {...Child} children
+ * @returns {Element}
+ */
+export function h(selector, attributes = {}, ...children) {
+  const [tag = "div", ...classes] = selector.split(".");
+  const element = SVG_TAGS.has(tag) ? document.createElementNS(SVG, tag) : document.createElement(tag);
+  element.classList.add(...classes.filter(Boolean));
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") {
+      Reflect.set(element, name, value);
+    } else if (value !== undefined && value !== false) {
+      element.setAttribute(name, value === true ? "" : String(value));
+    }
+  }
+  element.append(...children.flat(2).filter((child) => typeof child === "string" || child instanceof Node));
+  return element;
+}
+
+/**
+ * Makes the children of `shown` equal to those of `wanted`. It keeps the nodes that it can, so that a page that
+ * refreshes itself doesn't take away the focus, the selection or what is being typed.
+ *
+ * @param {Element} shown
+ * @param {Element} wanted
+ */
+export function patch(shown, wanted) {
+  const children = [...wanted.childNodes];
+  children.forEach((next, index) => {
+    const old = shown.childNodes[index];
+    if (!old) {
+      shown.append(next);
+    } else if (old.nodeName !== next.nodeName) {
+      old.replaceWith(next);
+    } else if (old instanceof Element && next instanceof Element) {
+      copyAttributes(old, next);
+      patch(old, next);
+    } else if (old.nodeValue !== next.nodeValue) {
+      old.nodeValue = next.nodeValue;
+    }
+  });
+  [...shown.childNodes].slice(children.length).forEach((extra) => extra.remove());
+}
+
+/** @type {(shown: Element, wanted: Element) => void} */
+function copyAttributes(shown, wanted) {
+  for (const name of new Set([...shown.getAttributeNames(), ...wanted.getAttributeNames()])) {
+    const value = wanted.getAttribute(name);
+    if (value === null) {
+      shown.removeAttribute(name);
+    } else if (value !== shown.getAttribute(name)) {
+      shown.setAttribute(name, value);
+    }
+  }
+  HANDLERS.forEach((name) => Reflect.set(shown, name, Reflect.get(wanted, name)));
+}
+
+/**
+ * A form whose fields go to a function.
+ *
+ * @param {string} classes
+ * @param {(field: (name: string) => string) => unknown} submit
+ * @param {...Child} children
+ */
+export function form(classes, submit, ...children) {
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const data = new FormData(/** @type {HTMLFormElement} */ (event.target));
+    submit((name) => String(data.get(name) ?? "").trim());
+  };
+  return h(`form.${classes}`, { onsubmit }, ...children);
+}

@@ -1,0 +1,83 @@
+// Numbers, money, times and the API's words, as people read them.
+
+/** @import { Amount } from "./types.js" */
+import { session } from "./api.js";
+
+const LOCALE = "en-US";
+const MAX_AMOUNT = 999_999_999_999;
+
+/** @param {string} currency */
+const digitsOf = (currency) => session.minor_digits[currency.toUpperCase()] ?? 2;
+
+/** Exact at any size, since it never divides. @type {(amount: Amount, currency: string, signed?: boolean) => string} */
+export function money(amount, currency, signed = false) {
+  const digits = digitsOf(currency);
+  return new Intl.NumberFormat(LOCALE, {
+    style: "currency",
+    currency,
+    minimumFractionDigits: digits,
+    maximumFractionDigits: digits,
+    signDisplay: signed ? "exceptZero" : "auto",
+  }).format(/** @type {`${number}`} */ (`${amount}E-${digits}`));
+}
+
+/** Turns `12.50` into minor units. @type {(text: string, currency: string) => number} */
+export function minorUnits(text, currency) {
+  const digits = digitsOf(currency);
+  const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
+  const amount = Number(whole + fraction.padEnd(digits, "0"));
+  if (whole === undefined || fraction.length > digits || amount > MAX_AMOUNT) {
+    throw new Error(`write the amount like ${(1250).toFixed(digits)}, with no separators and at most 12 digits`);
+  }
+  return amount;
+}
+
+/** @param {number} value */
+export const count = (value) => value.toLocaleString(LOCALE);
+
+/** @param {number} value */
+export const rate = (value) => value.toLocaleString(LOCALE, { maximumFractionDigits: value < 10 ? 1 : 0 });
+
+/** @type {(value: number, noun: string) => string} */
+export const plural = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+/** @param {number} ms */
+export function duration(ms) {
+  const seconds = Math.floor(ms / 1000);
+  /** @type {(value: number, per: number, large: string, small: string) => string} */
+  const pair = (value, per, large, small) =>
+    `${Math.floor(value / per)} ${large}${value % per ? ` ${value % per} ${small}` : ""}`;
+  if (ms < 1000) {
+    return `${rate(ms)} ms`;
+  }
+  if (seconds < 60) {
+    return `${rate(ms / 1000)} s`;
+  }
+  if (seconds < 3600) {
+    return pair(seconds, 60, "min", "s");
+  }
+  return seconds < 86_400
+    ? pair(Math.floor(seconds / 60), 60, "h", "min")
+    : pair(Math.floor(seconds / 3600), 24, "d", "h");
+}
+
+/** In UTC, as the ledger's days and the nodes' logs are. @param {string} instant */
+export const time = (instant) =>
+  new Date(instant).toLocaleString(LOCALE, {
+    timeZone: "UTC",
+    dateStyle: "medium",
+    timeStyle: "medium",
+    hourCycle: "h23",
+  });
+
+/** @param {string} instant */
+export const clock = (instant) => instant.slice(11, 19);
+
+/** @param {string} text */
+export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
+/** @param {string} code such as `timed_out` */
+export const words = (code) => capital(code.replaceAll("_", " "));
+
+/** @param {unknown} error */
+export const sentence = (error) => `${capital(error instanceof Error ? error.message : String(error))}.`;

@@ -1,0 +1,146 @@
+// The frame around the pages, and the loop that keeps the open one fresh.
+
+/** @import { Child } from "./dom.js" */
+/** @import { IconName } from "./icons.js" */
+/** @import { Place } from "./types.js" */
+import { Problem, session, signOut, url } from "./api.js";
+import { CHANGED } from "./dialog.js";
+import { form, h, patch } from "./dom.js";
+import { sentence, words } from "./format.js";
+import { icon } from "./icons.js";
+import { checkoutPage } from "./pages/checkout.js";
+import { checkoutsPage } from "./pages/checkouts.js";
+import { clusterPage } from "./pages/cluster.js";
+import { ledgerPage } from "./pages/ledger.js";
+import { overviewPage } from "./pages/overview.js";
+import { payoutsPage } from "./pages/payouts.js";
+import { reconciliationPage } from "./pages/reconciliation.js";
+import { sandboxPage } from "./pages/sandbox.js";
+import { sellerPage, sellersPage } from "./pages/sellers.js";
+import { button, empty, notice } from "./parts.js";
+import { takePulse } from "./pulse.js";
+import { requireSession } from "./sign-in.js";
+
+/** @typedef {{name: IconName, everyMs: number, show: (place: Place) => Promise<Child[]>}} Page */
+
+const PULSE_MS = 2000;
+
+await requireSession();
+
+/** @type {Page[]} */
+const pages = [
+  { name: "overview", everyMs: 1000, show: overviewPage },
+  { name: "checkouts", everyMs: 2000, show: (place) => (place.id ? checkoutPage(place) : checkoutsPage(place)) },
+  { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage()) },
+  { name: "payouts", everyMs: 3000, show: payoutsPage },
+  { name: "ledger", everyMs: 3000, show: ledgerPage },
+  { name: "reconciliation", everyMs: 5000, show: reconciliationPage },
+  { name: "cluster", everyMs: 2000, show: clusterPage },
+];
+if (session.sandbox) {
+  pages.push({ name: "sandbox", everyMs: 1000, show: sandboxPage });
+}
+
+const menu = h("nav.menu", { "aria-label": "Pages" });
+const trouble = h("div", { role: "alert" });
+const content = h("div.page");
+const finder = /** @type {HTMLInputElement} */ (
+  h("input", {
+    name: "id",
+    placeholder: "Find a checkout by its id",
+    "aria-label": "Checkout id",
+    required: true,
+    autocomplete: "off",
+  })
+);
+
+/** Rises with each read of the page, so that a slow answer can't replace a newer one. */
+let turn = 0;
+let timer = 0;
+
+function locate() {
+  const [path = "", query] = location.hash.slice(1).split("?");
+  const [, name, id = ""] = path.split("/");
+  return { page: pages.find((each) => each.name === (name || "overview")), id, query: new URLSearchParams(query) };
+}
+
+async function refresh() {
+  const mine = ++turn;
+  const { page, id, query } = locate();
+  clearTimeout(timer);
+  if (document.hidden) {
+    return;
+  }
+  try {
+    const shown = await page?.show({ id: decodeURIComponent(id), query });
+    if (mine === turn) {
+      patch(content, h("div", {}, ...(shown ?? [empty("There is no such page", "Choose one from the menu.")])));
+      trouble.replaceChildren();
+    }
+  } catch (failure) {
+    if (failure instanceof Problem && failure.status === 401) {
+      signOut();
+    } else if (mine === turn) {
+      const title = content.hasChildNodes() ? "This page is out of date" : "This page can't be shown";
+      patch(trouble, h("div", {}, notice("bad", title, sentence(failure))));
+    }
+  }
+  if (mine === turn) {
+    content.toggleAttribute("data-loading", false);
+    timer = setTimeout(refresh, page?.everyMs ?? PULSE_MS);
+  }
+}
+
+function navigate() {
+  const { page } = locate();
+  document.title = `${words(page?.name ?? "not_found")} · Tessaly Pay`;
+  const links = pages.map(({ name }) =>
+    h("a", { href: `#/${name}`, "aria-current": name === page?.name && "page" }, icon(name), words(name)),
+  );
+  patch(menu, h("nav", {}, links));
+  trouble.replaceChildren();
+  content.replaceChildren();
+  content.toggleAttribute("data-loading", true);
+  refresh();
+}
+
+/** @param {(name: string) => string} field */
+function find(field) {
+  location.hash = url`#/checkouts/${field("id")}`;
+  finder.value = "";
+}
+
+document.body.replaceChildren(
+  h(
+    "aside.side",
+    {},
+    h("a.brand", { href: "#/" }, h("img", { src: "/console/icon.svg", alt: "" }), "Tessaly Pay"),
+    menu,
+    h(
+      "footer",
+      {},
+      h("strong", {}, session.key),
+      h("span.quiet", {}, `${words(session.scope)} key, on ${session.node}`),
+      button("Sign out", signOut, "link"),
+    ),
+  ),
+  h(
+    "main.main",
+    {},
+    h(
+      "header.top",
+      {},
+      form("finder", find, icon("search"), finder),
+      session.sandbox && h("a.badge.warn", { href: "#/sandbox" }, "Sandbox: no real money moves"),
+    ),
+    trouble,
+    content,
+  ),
+);
+
+addEventListener("hashchange", navigate);
+addEventListener(CHANGED, refresh);
+document.addEventListener("visibilitychange", refresh);
+// This keeps the charts whole while other pages are open. A failure shows on the page that needs the answer.
+setInterval(() => document.hidden || takePulse().catch(() => {}), PULSE_MS);
+navigate();

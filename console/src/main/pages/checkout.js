@@ -1,0 +1,127 @@
+/** @import { Entry, Place, Timeline } from "../types.js" */
+import { may, refund, signal } from "../actions.js";
+import { Problem, call, get, url } from "../api.js";
+import { perform } from "../dialog.js";
+import { h } from "../dom.js";
+import { duration, money, sentence, time, words } from "../format.js";
+import { badge, button, code, empty, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
+import { CAUSES } from "./checkouts.js";
+import { timeline } from "./timeline.js";
+
+/** The page mustn't wait for the ledger: a silent one may be why the checkout is stuck. */
+const ENTRIES_WAIT_MS = 1500;
+
+/** @param {string} id */
+const redrive = (id) =>
+  perform(async () => {
+    await call("POST", url`/v1/checkouts/${id}/redrive`);
+    return "Its waiting calls are being retried now, under the same keys.";
+  });
+
+/** @param {Timeline} checkout */
+function why({ id, waiting }) {
+  return (
+    waiting &&
+    notice(
+      ["gateway_call", "capture_request"].includes(waiting.cause) ? "busy" : "warn",
+      `${CAUSES[waiting.cause]} · for ${duration(waiting.for_ms)}`,
+      waiting.detail,
+      waiting.open_calls > 0 && may("admin") && button("Re-drive now", () => redrive(id), "primary"),
+    )
+  );
+}
+
+/** @param {Timeline} checkout */
+const legs = ({ legs, currency }) =>
+  table(legs, [
+    ["Seller", (leg) => sellerLink(leg.seller)],
+    ["Status", (leg) => badge(leg.status), "wide"],
+    ["Amount", (leg) => money(leg.amount, currency), "number"],
+    ["Fee", (leg) => money(leg.fee, currency), "number"],
+    ["Tax", (leg) => money(leg.tax, currency), "number"],
+    ["Seller's share", (leg) => h("strong", {}, money(leg.amount - leg.fee - leg.tax, currency)), "number"],
+  ]);
+
+/** @param {Entry[]} entries */
+function postings(entries) {
+  /** @type {(entry: Entry, side: "debit" | "credit") => Element[]} */
+  const amounts = (entry, side) =>
+    entry.postings.map((each) => h("div.posting", {}, each[side] > 0 && money(each[side], entry.currency)));
+  return table(
+    entries,
+    [
+      ["Entry", (entry) => [h("strong", {}, words(entry.kind)), h("div.quiet", {}, entry.refund ?? entry.id)]],
+      ["Account", (entry) => entry.postings.map((each) => h("div.posting", {}, code(each.account))), "wide"],
+      ["Debit", (entry) => amounts(entry, "debit"), "number"],
+      ["Credit", (entry) => amounts(entry, "credit"), "number"],
+    ],
+    h("p", {}, quiet("None. Sellers are credited only once every capture has succeeded.")),
+  );
+}
+
+/** @param {Timeline} checkout */
+const actions = (checkout) =>
+  may("checkout") && [
+    checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
+    checkout.phase === "held" && button("Capture", () => signal(checkout.id, "capture"), "primary"),
+    checkout.status === "completed" && button("Refund", () => refund(checkout)),
+  ];
+
+/** @type {(id: string) => Promise<{entries: Entry[], failure?: unknown}>} */
+const readEntries = (id) =>
+  Promise.race([
+    get(url`/v1/checkouts/${id}/entries`),
+    new Promise((_, reject) => setTimeout(reject, ENTRIES_WAIT_MS, new Error("the ledger didn't answer in time"))),
+  ]).catch((failure) => ({ entries: [], failure }));
+
+/** @param {Place} place */
+export async function checkoutPage({ id }) {
+  /** @type {Timeline} */
+  let checkout;
+  try {
+    checkout = await get(url`/v1/checkouts/${id}/timeline`);
+  } catch (failure) {
+    if (failure instanceof Problem && failure.status === 404) {
+      return [empty("No checkout has this id", [code(id), " was never saved. Ids are case-sensitive."])];
+    }
+    throw failure;
+  }
+  const { entries, failure } = await readEntries(id);
+  return [
+    h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
+    heading(
+      [money(checkout.total, checkout.currency), quiet(checkout.currency), badge(checkout.status)],
+      code(checkout.id),
+      actions(checkout),
+    ),
+    h("div", {}, why(checkout)),
+    h(
+      "div.columns",
+      {},
+      h(
+        "div",
+        {},
+        section("Timeline", null, timeline(checkout, entries)),
+        section("Legs", null, legs(checkout)),
+        section(
+          "Ledger entries",
+          null,
+          failure ? notice("warn", "The entries can't be read now", sentence(failure)) : postings(entries),
+        ),
+      ),
+      section(
+        "Details",
+        null,
+        facts({
+          Shopper: checkout.shopper,
+          "Payment method": code(checkout.payment_method),
+          Capture: words(checkout.capture),
+          "Reason for compensation": checkout.reason && words(checkout.reason),
+          Created: `${time(checkout.created_at)} UTC`,
+          "Times out": checkout.times_out_at && `${time(checkout.times_out_at)} UTC`,
+          Shard: h("a", { href: `#/cluster?shard=${checkout.shard}` }, `Shard ${checkout.shard}`),
+        }),
+      ),
+    ),
+  ];
+}

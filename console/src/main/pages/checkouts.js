@@ -1,0 +1,91 @@
+/** @import { Checkout, CheckoutList, Place } from "../types.js" */
+import { get, url } from "../api.js";
+import { h } from "../dom.js";
+import { count, duration, money, plural, time, words } from "../format.js";
+import { badge, checkoutLink, empty, heading, here, notice, quiet, table, tabs } from "../parts.js";
+
+/** @type {Record<string, string>} */
+export const CAUSES = {
+  gateway_not_answering: "The gateway isn't answering",
+  gateway_error: "The gateway answered with an error",
+  gateway_rate_limit: "Queued at the gateway's rate limit",
+  gateway_pending: "Pending at the gateway",
+  gateway_call: "Waiting for the gateway's answer",
+  ledger: "Waiting for the ledger",
+  capture_request: "Waiting to be captured",
+};
+
+const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };
+
+/** @param {Checkout} checkout */
+const total = ({ total, currency }) => h("span", {}, h("strong", {}, money(total, currency)), " ", quiet(currency));
+
+/** @param {Checkout} checkout */
+const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));
+
+/** @param {CheckoutList} list */
+const recentTable = ({ checkouts }) =>
+  table(
+    checkouts,
+    [
+      ["Amount", total, "number"],
+      ["Status", (each) => badge(each.status)],
+      ["Checkout", (each) => [checkoutLink(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
+      ["Shopper", (each) => each.shopper],
+      ["Sellers", (each) => count(each.legs.length), "number"],
+      ["Took", took, "number"],
+      ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
+    ],
+    empty(
+      "No checkout has finished lately",
+      "A shard's leader remembers its last few. Older ones can be found by their id.",
+    ),
+  );
+
+/** @type {(list: CheckoutList, forS: string) => Element} */
+const stuckTable = ({ checkouts }, forS) =>
+  table(
+    checkouts,
+    [
+      ["Amount", total, "number"],
+      ["Status", (each) => badge(each.status)],
+      ["Checkout", (each) => checkoutLink(each.id)],
+      ["Why", (each) => CAUSES[each.waiting?.cause ?? ""], "wide"],
+      ["Open calls", (each) => count(each.waiting?.open_calls ?? 0), "number"],
+      ["Waiting for", (each) => duration(each.waiting?.for_ms ?? 0), "number"],
+    ],
+    empty("Nothing is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
+  );
+
+/** @param {Place} place */
+export async function checkoutsPage({ query }) {
+  const showsStuck = query.get("show") === "stuck";
+  const forS = query.get("for_s") ?? "10";
+  /** @type {CheckoutList} */
+  const list = await get(showsStuck ? url`/v1/stuck-checkouts?for_s=${forS}` : "/v1/recent-checkouts?limit=25");
+  const ages = Object.entries(AGES).map(([label, seconds]) =>
+    h("a.chip", { href: here({ for_s: seconds }), "aria-current": seconds === forS && "true" }, label),
+  );
+  const shown = list.checkouts.length;
+  return [
+    heading(
+      "Checkouts",
+      showsStuck ? "Those that should have finished by now, longest first." : "The latest to finish.",
+    ),
+    tabs(showsStuck ? "Stuck" : "Recent", { Recent: "#/checkouts", Stuck: "#/checkouts?show=stuck" }),
+    h(
+      "div",
+      {},
+      list.silent_shards > 0 &&
+        notice("warn", `${plural(list.silent_shards, "shard")} didn't answer`, "This list leaves out their checkouts."),
+    ),
+    showsStuck &&
+      h(
+        "div.toolbar",
+        {},
+        h("div.actions", {}, quiet("Waiting for more than"), ages),
+        shown > 0 && quiet(`Showing ${count(shown)} of ${count(list.total ?? 0)}`),
+      ),
+    showsStuck ? stuckTable(list, forS) : recentTable(list),
+  ];
+}

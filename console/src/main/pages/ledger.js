@@ -1,0 +1,70 @@
+/** @import { Amount, Place, TrialBalance } from "../types.js" */
+import { get, search } from "../api.js";
+import { form, h } from "../dom.js";
+import { money } from "../format.js";
+import { badge, code, empty, heading, here, quiet, section, table } from "../parts.js";
+
+/** @type {Record<string, string>} */
+const MEANINGS = {
+  "seller:*:payable": "Owed to sellers",
+  "seller:*:in_transit": "Payouts on their way",
+  "gateway:clearing": "Held at the gateway",
+  "platform:fees": "Fees earned",
+  "platform:tax": "Tax held",
+  "platform:refunds_due": "Owed to shoppers",
+  "platform:tax_remitted": "Tax remitted",
+  "platform:adjustments": "Adjustments",
+  "platform:suspense": "Unresolved breaks",
+  "platform:write_offs": "Breaks written off",
+};
+
+/** @param {TrialBalance} sums */
+function trialBalance({ currency, debits, credits, accounts }) {
+  const difference = BigInt(credits) - BigInt(debits);
+  const total = { account: "", debits, credits, balance: difference };
+  /** @type {(side: "debits" | "credits" | "balance") => (row: Record<typeof side, Amount>) => Element} */
+  const amount = (side) => (row) =>
+    h(row === total || side === "balance" ? "strong" : "span", {}, money(row[side], currency));
+  return section(
+    currency,
+    badge(difference === 0n ? "balanced" : "unbalanced"),
+    table(
+      [...accounts.filter((each) => each.debits > 0 || each.credits > 0), total],
+      [
+        ["Account", (row) => (row === total ? h("strong", {}, "All accounts") : MEANINGS[row.account])],
+        ["Name", (row) => quiet(code(row.account)), "wide"],
+        ["Debits", amount("debits"), "number"],
+        ["Credits", amount("credits"), "number"],
+        ["Balance", amount("balance"), "number"],
+      ],
+    ),
+  );
+}
+
+/** @param {Place} place */
+export async function ledgerPage({ query }) {
+  const asOf = query.get("as_of");
+  /** @type {{currencies: TrialBalance[]}} */
+  const { currencies } = await get(`/v1/trial-balance${search({ as_of: asOf })}`);
+  const yesterday = new Date(Date.now() - 86_400_000).toISOString().slice(0, 10);
+  return [
+    heading(
+      "Ledger",
+      `The trial balance ${asOf ? `at the end of ${asOf} UTC` : "now"}. A balance is credits less debits.`,
+      form(
+        "actions",
+        (field) => (location.hash = here({ as_of: field("day") })),
+        h(
+          "label.actions",
+          {},
+          quiet("At the end of"),
+          h("input", { type: "date", name: "day", value: asOf ?? "", max: yesterday }),
+        ),
+        h("button.button", {}, "Show"),
+      ),
+    ),
+    currencies.length
+      ? currencies.map(trialBalance)
+      : empty("The ledger is empty", "Its first entries come with the first completed checkout."),
+  ];
+}

@@ -1,0 +1,171 @@
+/** @import { Overview } from "../types.js" */
+import { session } from "../api.js";
+import { chart } from "../chart.js";
+import { h } from "../dom.js";
+import { capital, clock, count, duration, plural, rate, words } from "../format.js";
+import { badge, figure, heading, notice, quiet, section, table, toneOf } from "../parts.js";
+import { takePulse } from "../pulse.js";
+
+const SLOW_OUTBOX_MS = 5000;
+const NAMES_SHOWN = 5;
+
+/** @type {(href: string, label: string) => Element} */
+const link = (href, label) => h("a.button", { href }, label);
+
+/** What needs attention, worst first. @param {Overview} now */
+export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) {
+  const silent = cluster.silent_nodes;
+  const names = silent.slice(0, NAMES_SHOWN).join(", ") + (silent.length > NAMES_SHOWN ? " and others" : "");
+  const map = link("#/cluster", "See the cluster");
+  return [
+    books === "unbalanced" &&
+      notice(
+        "bad",
+        "The books don't balance",
+        "Pause payouts and run tpay verify.",
+        link("#/ledger", "See the ledger"),
+      ),
+    cluster.leaderless_shards > 0 &&
+      notice(
+        "bad",
+        `No leader for ${plural(cluster.leaderless_shards, "shard")}`,
+        "Their requests are refused, and can be sent again.",
+        map,
+      ),
+    silent.length > 0 &&
+      notice("warn", `${plural(silent.length, "node")} didn't answer`, `These figures leave out ${names}.`, map),
+    (gateway.health === "degraded" || gateway.health === "down") &&
+      notice(
+        toneOf(gateway.health),
+        `The card gateway is ${gateway.health}`,
+        `${plural(unknown_outcomes.count, "call")} with an unknown outcome will be retried until the answer is definite.`,
+        link("#/checkouts?show=stuck", "See stuck checkouts"),
+      ),
+    paused.length > 0 && notice("warn", `New ${paused.join(" and ")} are paused`, "Work that was accepted goes on."),
+  ];
+}
+
+/** @param {Overview} now */
+function figures({ books, checkouts, cluster, gateway, outbox, unknown_outcomes: unknown }) {
+  const answering = cluster.nodes - cluster.silent_nodes.length;
+  const failing = gateway.calls_per_s ? (100 * gateway.failed_per_s) / gateway.calls_per_s : 0;
+  const bookNotes = {
+    balanced: "Debits equal credits",
+    unbalanced: "Debits and credits differ",
+    unknown: "A ledger shard is silent",
+  };
+  return h(
+    "div.figures",
+    {},
+    figure("Books", words(books), bookNotes[books], toneOf(books)),
+    figure("Card gateway", words(gateway.health), `${rate(failing)}% of calls fail`, toneOf(gateway.health)),
+    figure("Open checkouts", count(checkouts.open), plural(gateway.open_calls, "open call")),
+    figure(
+      "Unknown outcomes",
+      count(unknown.count),
+      unknown.count ? `Oldest for ${duration(unknown.oldest_ms)}` : "None to resolve",
+      unknown.count ? "warn" : "plain",
+    ),
+    figure(
+      "Outbox lag",
+      duration(outbox.lag_ms),
+      `${count(outbox.entries)} to post`,
+      outbox.lag_ms > SLOW_OUTBOX_MS ? "warn" : "plain",
+    ),
+    figure(
+      "Nodes",
+      `${count(answering)} of ${count(cluster.nodes)}`,
+      cluster.replicas_behind
+        ? `${plural(cluster.replicas_behind, "replica")} behind`
+        : plural(cluster.shards, "shard"),
+      answering < cluster.nodes ? "warn" : "plain",
+    ),
+  );
+}
+
+/** @param {Overview} overview */
+const compensated = ({ checkouts }) =>
+  Object.entries(checkouts.finished_per_s).reduce(
+    (sum, [outcome, perS]) => sum + (outcome === "completed" ? 0 : perS),
+    0,
+  );
+
+export const checkoutChart = () =>
+  chart("Checkouts a second", rate, [
+    { name: "Accepted", tone: "busy", value: (each) => each.checkouts.accepted_per_s },
+    { name: "Completed", tone: "good", value: (each) => each.checkouts.finished_per_s.completed ?? 0 },
+    { name: "Compensated", tone: "plain", value: compensated },
+  ]);
+
+export const backlogChart = () =>
+  chart("Work under way", count, [
+    { name: "Open checkouts", tone: "busy", value: (each) => each.checkouts.open },
+    { name: "Unknown outcomes", tone: "warn", value: (each) => each.unknown_outcomes.count },
+  ]);
+
+export const requestChart = () =>
+  chart("Requests a second", rate, [
+    { name: "All", tone: "busy", value: (each) => each.requests.per_s },
+    { name: "Refused", tone: "bad", value: (each) => each.requests.refused_per_s },
+  ]);
+
+const charts = () =>
+  h(
+    "div.charts",
+    {},
+    checkoutChart(),
+    chart("Time to save a checkout", duration, [
+      { name: "Median", tone: "busy", value: (each) => each.requests.submit_ms?.p50 },
+      { name: "99th percentile", tone: "plain", value: (each) => each.requests.submit_ms?.p99 },
+    ]),
+    requestChart(),
+    chart("Gateway calls a second", rate, [
+      { name: "All", tone: "busy", value: (each) => each.gateway.calls_per_s },
+      { name: "Failed", tone: "bad", value: (each) => each.gateway.failed_per_s },
+    ]),
+    chart("Gateway latency", duration, [
+      { name: "Median", tone: "busy", value: (each) => each.gateway.latency_ms?.p50 },
+      { name: "99th percentile", tone: "plain", value: (each) => each.gateway.latency_ms?.p99 },
+    ]),
+    backlogChart(),
+  );
+
+export async function overviewPage() {
+  const now = await takePulse();
+  const { refusals } = now.requests;
+  const idle = session.sandbox && now.checkouts.accepted_per_s + now.checkouts.open + refusals.length === 0;
+  return [
+    heading(
+      "Overview",
+      `The whole of cluster ${session.cluster}, over the last few seconds.`,
+      h("span.live", {}, `${clock(now.at)} UTC`),
+    ),
+    h(
+      "div",
+      {},
+      warnings(now),
+      idle &&
+        notice(
+          "busy",
+          "Nothing is happening yet",
+          "Send some traffic, then break things.",
+          link("#/sandbox", "Open the sandbox"),
+        ),
+    ),
+    figures(now),
+    charts(),
+    section(
+      "Refusals",
+      null,
+      table(
+        refusals.toSorted((one, other) => other.per_s - one.per_s),
+        [
+          ["Status", (each) => badge(String(each.status), "plain")],
+          ["Cause", (each) => capital(each.cause), "wide"],
+          ["A second", (each) => rate(each.per_s), "number"],
+        ],
+        h("p", {}, quiet("No request was refused in the last few seconds.")),
+      ),
+    ),
+  ];
+}

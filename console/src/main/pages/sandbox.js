@@ -1,0 +1,167 @@
+// The controls that only the cluster of `tpay up` has.
+
+/** @import { Cluster, Sandbox } from "../types.js" */
+import { may, newId } from "../actions.js";
+import { call, get, session, url } from "../api.js";
+import { ask, choice, input, perform } from "../dialog.js";
+import { h } from "../dom.js";
+import { minorUnits, plural, words } from "../format.js";
+import { badge, button, heading, notice, quiet } from "../parts.js";
+import { takePulse } from "../pulse.js";
+import { backlogChart, checkoutChart, requestChart, warnings } from "./overview.js";
+
+const RATES = [0, 10, 50, 200];
+
+/** With two of three nodes dead the directory can't answer, and this page is needed to bring them back. */
+const CLUSTER_WAIT_MS = 800;
+
+/** @type {Record<string, string>} */
+const WEATHERS = {
+  healthy: "Answers in about 20 ms.",
+  slow: "Answers in about 2 s, and at times in 12 s.",
+  flaky: "Drops, holds up or fails 30% of calls.",
+  outage: "Answers nothing at all.",
+};
+
+/** @type {[string, string][]} */
+const CARDS = [
+  ["tok_visa", "A good card"],
+  ["tok_decline", "The authorization is declined"],
+  ["tok_decline_second_capture", "The second capture is declined"],
+  ["tok_timeout", "The first answer is lost"],
+  ["tok_error", "The gateway charges, but answers 500"],
+  ["tok_slow_capture", "Captures stay pending for 30 s"],
+];
+
+const SURPRISES = {
+  chargeback: "Charge a capture back",
+  payout_return: "Return a payout",
+  breaks: "Plant feed errors",
+};
+
+function makeCheckout() {
+  const id = newId("order");
+  ask(
+    {
+      title: "Make a checkout",
+      lead: "One shopper pays two sellers, with a fee of 10% and tax of 7%.",
+      verb: "Pay",
+      fields: [
+        choice("Card", "card", CARDS),
+        input("USD for alder-books", "alder-books", "25.99"),
+        input("USD for copperleaf", "copperleaf", "10.00"),
+      ],
+    },
+    async (field) => {
+      const legs = ["alder-books", "copperleaf"].map((seller) => {
+        const amount = minorUnits(field(seller), "USD");
+        return { seller, amount, fee: Math.floor(amount / 10), tax: Math.floor((amount * 7) / 100) };
+      });
+      await call("PUT", url`/v1/checkouts/${id}?wait=1`, {
+        shopper: "you",
+        currency: "USD",
+        payment_method: field("card"),
+        legs,
+      });
+      location.hash = url`#/checkouts/${id}`;
+      return "The checkout is saved.";
+    },
+  );
+}
+
+/** @type {(body: object, done: string) => () => Promise<void>} */
+const change = (body, done) => () => perform(() => call("PUT", "/v1/sandbox", body).then(() => done));
+
+/** @type {(label: string, chosen: boolean, onclick: () => unknown) => Element} */
+const option = (label, chosen, onclick) =>
+  h("button", { type: "button", onclick, "aria-pressed": String(chosen) }, label);
+
+/** @type {(title: string, lead: string, ...controls: Element[]) => Element} */
+const panel = (title, lead, ...controls) =>
+  h("fieldset.panel", { disabled: !may("admin") }, h("h2", {}, title), h("p.quiet", {}, lead), ...controls);
+
+/** @type {(name: string, sandbox: Sandbox, cluster: Cluster | undefined) => Element} */
+function nodeRow(name, { stopped_nodes }, cluster) {
+  const stopped = stopped_nodes.includes(name);
+  const states = cluster?.shards.flatMap((shard) =>
+    shard.replica_states.filter((_, slot) => shard.replicas[slot] === name),
+  );
+  const state = stopped
+    ? "down"
+    : !states
+      ? "running"
+      : states.every((each) => each === "current")
+        ? "serving"
+        : "catching_up";
+  const led = cluster?.shards.filter((shard) => shard.leader === name).length;
+  const control = stopped
+    ? button("Restart", change({ restart: name }, `${name} is starting.`), "primary")
+    : button("Kill", change({ kill: name }, `${name} was killed with no warning.`), "danger");
+  return h(
+    "div.node",
+    { "data-node": name },
+    h("strong", {}, name),
+    badge(state),
+    quiet(!stopped && led !== undefined && `Leads ${plural(led, "shard")}`),
+    name === session.node ? quiet("Serves this page") : control,
+  );
+}
+
+/** @type {() => Promise<Cluster | undefined>} */
+const readCluster = () =>
+  Promise.race([get("/v1/cluster"), new Promise((resolve) => setTimeout(resolve, CLUSTER_WAIT_MS))]).catch(
+    () => undefined,
+  );
+
+export async function sandboxPage() {
+  /** @type {Promise<Sandbox>} */
+  const reading = get("/v1/sandbox");
+  const [sandbox, cluster, now] = await Promise.all([reading, readCluster(), takePulse()]);
+  const rates = RATES.map((perS) =>
+    option(
+      perS ? `${perS} a second` : "Off",
+      perS === sandbox.traffic_per_s,
+      change({ traffic_per_s: perS }, perS ? "Traffic is flowing." : "Traffic has stopped."),
+    ),
+  );
+  const weathers = Object.keys(WEATHERS).map((weather) =>
+    option(words(weather), weather === sandbox.weather, change({ weather }, `The gateway is now set to ${weather}.`)),
+  );
+  const surprises = Object.entries(SURPRISES).map(([kind, label]) =>
+    button(label, () =>
+      perform(() =>
+        call("POST", "/v1/sandbox/surprises", { kind }).then(() => "Done. Reconciliation will find it in the feed."),
+      ),
+    ),
+  );
+  return [
+    heading(
+      "Sandbox",
+      "Send traffic, break things, and watch the cluster recover.",
+      may("admin") && button("Make a checkout", makeCheckout, "primary"),
+    ),
+    h("div", {}, !may("admin") && notice("busy", "These controls need an admin key")),
+    h(
+      "div.panels",
+      {},
+      panel(
+        "Traffic",
+        "Checkouts from twelve sellers, with some declines, refunds and payouts.",
+        h("div.segments", {}, rates),
+      ),
+      panel("Card gateway", WEATHERS[sandbox.weather] ?? "", h("div.segments", {}, weathers)),
+      panel(
+        "Nodes",
+        "One may die and nothing is lost. With two dead, requests are refused.",
+        ...sandbox.nodes.map((name) => nodeRow(name, sandbox, cluster)),
+      ),
+      panel(
+        "Surprises",
+        "What a real gateway springs on a finance team days later. Feed errors need traffic.",
+        h("div.actions", {}, surprises),
+      ),
+    ),
+    h("div.charts", {}, checkoutChart(), requestChart(), backlogChart()),
+    h("div", {}, warnings(now)),
+  ];
+}

@@ -1,0 +1,125 @@
+// The pieces that pages are made of.
+
+/** @import { Child } from "./dom.js" */
+/** @import { Paged, Tone } from "./types.js" */
+import { url } from "./api.js";
+import { h } from "./dom.js";
+import { words } from "./format.js";
+import { icon } from "./icons.js";
+
+/** @type {Record<Tone, string>} The API's states, by how they are shown. */
+const STATES = {
+  good: "completed captured succeeded paid healthy balanced current active resolved serving",
+  warn: "degraded unknown open compensating returned catching_up waiting_for_peers loading",
+  bad: "declined failed down unbalanced halted",
+  busy: "pending authorized running canceling draining moving",
+  plain: "",
+};
+
+/** @param {string} state */
+export const toneOf = (state) =>
+  /** @type {Tone} */ (Object.entries(STATES).find(([, names]) => names.split(" ").includes(state))?.[0] ?? "plain");
+
+/** @type {(state: string, tone?: Tone) => Element} */
+export const badge = (state, tone = toneOf(state)) =>
+  h(`span.badge.${tone}`, {}, words(state), tone !== "plain" && icon(tone));
+
+/** @param {Child} text */
+export const quiet = (text) => h("span.quiet", {}, text);
+
+/** @param {string} text */
+export const code = (text) => h("code", {}, text);
+
+/** @param {string} id */
+export const checkoutLink = (id) => h("a.id", { href: url`#/checkouts/${id}` }, id);
+
+/** @param {string} id */
+export const sellerLink = (id) => h("a.id", { href: url`#/sellers/${id}` }, id);
+
+/** @type {(label: string, onclick: () => unknown, kind?: string, disabled?: boolean) => Element} */
+export const button = (label, onclick, kind = "", disabled = false) =>
+  h(`button.button.${kind}`, { type: "button", onclick, disabled }, label);
+
+/** @type {(title: Child, lead: Child, ...actions: Child[]) => Element} */
+export const heading = (title, lead, ...actions) =>
+  h("header.heading", {}, h("div", {}, h("h1", {}, title), h("p", {}, lead)), h("div.actions", {}, ...actions));
+
+/** @type {(title: string, aside: Child, ...content: Child[]) => Element} */
+export const section = (title, aside, ...content) =>
+  h("section.section", {}, h("header", {}, h("h2", {}, title), h("div.actions", {}, aside)), ...content);
+
+/** @type {(tone: Tone, title: string, detail?: Child, action?: Child) => Element} */
+export const notice = (tone, title, detail, action) =>
+  h(
+    `div.notice.${tone}`,
+    {},
+    h("span.mark", {}, icon(tone)),
+    h("div", {}, h("strong", {}, title), detail && h("p", {}, detail)),
+    action,
+  );
+
+/** @type {(title: string, hint: Child) => Element} */
+export const empty = (title, hint) => h("div.empty", {}, h("strong", {}, title), h("p", {}, hint));
+
+/** @type {(label: string, value: Child, note: Child, tone?: Tone) => Element} */
+export const figure = (label, value, note, tone = "plain") =>
+  h(`div.figure.${tone}`, {}, h("span.label", {}, label), h("strong", {}, value), h("span.note", {}, note));
+
+/** Facts with no value are left out. @param {Record<string, Child>} values */
+export const facts = (values) =>
+  h(
+    "dl.facts",
+    {},
+    Object.entries(values).map(([name, value]) => value && h("div", {}, h("dt", {}, name), h("dd", {}, value))),
+  );
+
+/** @type {(current: string, hrefs: Record<string, string>) => Element} */
+export const tabs = (current, hrefs) =>
+  h(
+    "nav.tabs",
+    {},
+    Object.entries(hrefs).map(([label, href]) => h("a", { href, "aria-current": label === current && "page" }, label)),
+  );
+
+/**
+ * @template T
+ * @param {T[]} rows
+ * @param {[title: string, cell: (row: T) => Child, kind?: "number" | "wide"][]} columns
+ * @param {Child} [ifEmpty]
+ */
+export function table(rows, columns, ifEmpty) {
+  if (rows.length === 0) {
+    return h("div", {}, ifEmpty);
+  }
+  const titles = columns.map(([title, , kind = ""]) => h(`th.${kind}`, { scope: "col" }, title));
+  const lines = rows.map((row) =>
+    h(
+      "tr",
+      {},
+      columns.map(([, cell, kind = ""]) => h(`td.${kind}`, {}, cell(row))),
+    ),
+  );
+  return h("div.table", {}, h("table", {}, h("thead", {}, h("tr", {}, titles)), h("tbody", {}, lines)));
+}
+
+/** The address of this page, with some parameters changed. An empty value removes one. @param {Record<string, string>} changes */
+export function here(changes) {
+  const [path, query] = location.hash.split("?");
+  const parameters = new URLSearchParams(query);
+  Object.entries(changes).forEach(([name, value]) => (value ? parameters.set(name, value) : parameters.delete(name)));
+  return `${path}?${parameters}`;
+}
+
+/** @type {(page: Paged, query: URLSearchParams, summary?: string) => Element} */
+export const pager = (page, query, summary) =>
+  h(
+    "footer.pager",
+    {},
+    quiet(summary),
+    h(
+      "div.actions",
+      {},
+      query.has("after") && h("a.button", { href: here({ after: "" }) }, "First page"),
+      page.more && h("a.button", { href: here({ after: page.next ?? "" }) }, "Next page"),
+    ),
+  );

@@ -1,0 +1,133 @@
+// The API's answers, as far as the console reads them.
+
+/** @typedef {number | bigint} Amount Minor units. Totals may be too large for a number. */
+/** @typedef {"good" | "warn" | "bad" | "busy" | "plain"} Tone */
+/** @typedef {{more: boolean, next?: string}} Paged */
+
+/**
+ * @typedef {object} Place Where in the console the user is.
+ * @property {string} id the path's second segment
+ * @property {URLSearchParams} query
+ */
+
+/**
+ * @typedef {object} Session
+ * @property {string} key the key's name
+ * @property {string} scope
+ * @property {string} cluster
+ * @property {string} node
+ * @property {boolean} sandbox
+ * @property {Record<string, number>} minor_digits
+ */
+
+/** @typedef {{p50: number, p99: number}} Latency */
+/** @typedef {{status: number, cause: string, per_s: number}} Refusal */
+
+/**
+ * @typedef {object} Overview
+ * @property {string} at
+ * @property {"balanced" | "unbalanced" | "unknown"} books
+ * @property {string[]} paused
+ * @property {{nodes: number, silent_nodes: string[], shards: number, leaderless_shards: number, replicas_behind: number}} cluster
+ * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>}} checkouts
+ * @property {{per_s: number, refused_per_s: number, submit_ms?: Latency, read_ms?: Latency, refusals: Refusal[]}} requests
+ * @property {{health: string, open_calls: number, calls_per_s: number, failed_per_s: number, latency_ms?: Latency}} gateway
+ * @property {{count: number, oldest_ms: number}} unknown_outcomes
+ * @property {{entries: number, lag_ms: number}} outbox
+ */
+
+/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string}} Leg */
+
+/**
+ * @typedef {object} Checkout
+ * @property {string} id
+ * @property {string} status
+ * @property {string} [reason]
+ * @property {string} shopper
+ * @property {string} currency
+ * @property {string} payment_method
+ * @property {string} capture
+ * @property {number} total
+ * @property {Leg[]} legs
+ * @property {string} created_at
+ * @property {string} [finished_at]
+ * @property {{cause: string, detail: string, for_ms: number, open_calls: number}} [waiting]
+ */
+
+/** @typedef {{checkouts: Checkout[], total?: number, silent_shards: number}} CheckoutList */
+/** @typedef {{activity: string, requests: number, outcome_unknown: boolean, last_result?: string, next_in_ms?: number}} Progress */
+
+/**
+ * @typedef {object} Operation
+ * @property {"authorization" | "capture" | "void" | "reversal"} kind
+ * @property {string} [seller]
+ * @property {number} amount
+ * @property {number} attempt
+ * @property {string} reference
+ * @property {"open" | "succeeded" | "declined"} status
+ * @property {number} [open_for_ms]
+ * @property {string} [gateway_operation]
+ * @property {Progress} [progress]
+ */
+
+/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[]}} Timeline */
+
+/**
+ * @typedef {object} Entry
+ * @property {string} id
+ * @property {string} kind
+ * @property {string} currency
+ * @property {string} posted_at
+ * @property {string} seller
+ * @property {string} [checkout]
+ * @property {string} [refund]
+ * @property {string} [payout]
+ * @property {string} [reason]
+ * @property {{account: string, debit: number, credit: number}[]} postings
+ */
+
+/** @typedef {{payable: Amount, in_transit: Amount}} Balance */
+/** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
+/** @typedef {Paged & {total_entries: number, opening: Balance, closing: Balance, entries: StatementLine[]}} Statement */
+/** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, created_at: string}} Transfer */
+/** @typedef {{id: string, status: string, reason: string, key: string, created_at: string}} Hold */
+/** @typedef {{count: number, amount: Amount}} Tally */
+/** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
+/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, paid?: Tally, declined?: Tally, held?: Tally}} Run */
+/** @typedef {Terms & {every_s: number, next_at?: string}} Schedule */
+/** @typedef {{debits: Amount, credits: Amount}} Sides */
+/** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */
+
+/**
+ * @typedef {object} Reconciliation
+ * @property {boolean} totals_match
+ * @property {number} open_breaks
+ * @property {number} matched
+ * @property {number} in_flight
+ * @property {number} [lag_ms]
+ * @property {{currency: string, gateway: Amount, ledger: Amount, clearing: Amount, suspense: Amount}[]} currencies
+ * @property {{problem?: string}[]} feeds
+ */
+
+/**
+ * @typedef {object} Break
+ * @property {string} id
+ * @property {string} status
+ * @property {string} cause
+ * @property {string} type
+ * @property {string} gateway_operation
+ * @property {string} [checkout]
+ * @property {string} [seller]
+ * @property {{currency: string, amount: Amount}} [gateway]
+ * @property {{currency: string, amount: Amount}} [ledger]
+ * @property {string} found_at
+ * @property {string} [resolution]
+ * @property {string} [note]
+ */
+
+/** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean}} Member */
+/** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
+/** @typedef {{nodes: Member[], shards: Shard[]}} Cluster */
+/** @typedef {{traffic_per_s: number, weather: string, nodes: string[], stopped_nodes: string[]}} Sandbox */
+
+export {};

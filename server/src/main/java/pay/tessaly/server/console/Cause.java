@@ -1,0 +1,48 @@
+package pay.tessaly.server.console;
+
+import java.util.Comparator;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.server.gateway.CallProgress;
+import pay.tessaly.server.shard.Inspection;
+
+/** Why an open checkout isn't final yet. Of several that apply, the first is the one to tell. */
+enum Cause {
+    GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
+            + "The call is repeated under the same key until the answer is definite."),
+    GATEWAY_ERROR("The gateway answers this key with an error. The operation is searched for, "
+            + "and gets a new key only once the old one provably moved no money."),
+    GATEWAY_RATE_LIMIT("The gateway is at its rate limit, and the call is waiting for its turn."),
+    GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
+    GATEWAY_CALL("A call to the gateway is under way, and no answer has been missed so far."),
+    LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
+    CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout.");
+
+    private final String explanation;
+
+    Cause(String explanation) {
+        this.explanation = explanation;
+    }
+
+    String explanation() {
+        return explanation;
+    }
+
+    static Cause of(Inspection open) {
+        return open.calls().stream()
+                .map(Cause::of)
+                .min(Comparator.naturalOrder())
+                .orElse(open.checkout().phase() == Checkout.Phase.HELD ? CAPTURE_REQUEST : LEDGER);
+    }
+
+    private static Cause of(CallProgress call) {
+        return switch (call.lastResult()) {
+            case NO_ANSWER -> GATEWAY_NOT_ANSWERING;
+            case ERROR -> GATEWAY_ERROR;
+            case THROTTLED -> GATEWAY_RATE_LIMIT;
+            case PENDING -> GATEWAY_PENDING;
+            case NOT_FOUND -> call.outcomeUnknown() ? GATEWAY_ERROR : GATEWAY_CALL;
+            case SUCCEEDED, DECLINED -> GATEWAY_CALL;
+            case null -> call.activity() == CallProgress.Activity.QUEUED ? GATEWAY_RATE_LIMIT : GATEWAY_CALL;
+        };
+    }
+}

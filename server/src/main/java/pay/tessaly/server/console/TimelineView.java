@@ -1,0 +1,101 @@
+package pay.tessaly.server.console;
+
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Views;
+import pay.tessaly.server.gateway.CallProgress;
+import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.shard.Inspection;
+import pay.tessaly.server.shard.Kinds;
+import tools.jackson.core.JsonGenerator;
+
+/** An inspected checkout as JSON. */
+record TimelineView(Exchange exchange, Inspection inspection) {
+    void summary(JsonGenerator json) {
+        Checkout checkout = inspection.checkout();
+        Views.checkout(checkout, json);
+        json.writeNumberProperty("total", checkout.order().total());
+        if (!checkout.isFinal()) {
+            Cause cause = Cause.of(inspection);
+            json.writeObjectPropertyStart("waiting")
+                    .writeStringProperty("cause", Json.name(cause))
+                    .writeStringProperty("detail", cause.explanation())
+                    .writeNumberProperty("for_ms", ageMs(checkout.waitingSinceMs()))
+                    .writeNumberProperty("open_calls", inspection.calls().size())
+                    .writeEndObject();
+        }
+    }
+
+    void whole(JsonGenerator json) {
+        Checkout checkout = inspection.checkout();
+        summary(json);
+        json.writeStringProperty("phase", Json.name(checkout.phase()))
+                .writeNumberProperty(
+                        "shard",
+                        exchange.placement()
+                                .owner(Kinds.CHECKOUT, checkout.key())
+                                .id());
+        if (checkout.dueMs() != Long.MAX_VALUE) {
+            json.writeStringProperty("times_out_at", Json.time(checkout.dueMs()));
+        }
+        CheckoutSteps steps = checkout.steps();
+        Order order = checkout.order();
+        json.writeArrayPropertyStart("operations");
+        operation(json, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            operation(json, Kind.CAPTURE, order.legs().get(leg), steps.capture(leg));
+        }
+        operation(json, Kind.VOID, "", order.total(), steps.voiding());
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            operation(json, Kind.REVERSAL, order.legs().get(leg), steps.reversal(leg));
+        }
+        json.writeEndArray();
+    }
+
+    private void operation(JsonGenerator json, Kind kind, Order.Leg leg, Step step) {
+        operation(json, kind, leg.seller(), leg.split().amount(), step);
+    }
+
+    private void operation(JsonGenerator json, Kind kind, String seller, long amount, Step step) {
+        if (step.isUnused()) {
+            return;
+        }
+        var ref = new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());
+        json.writeStartObject().writeStringProperty("kind", Json.name(kind));
+        Json.optional(json, "seller", seller);
+        json.writeNumberProperty("amount", amount)
+                .writeNumberProperty("attempt", step.attempt())
+                .writeStringProperty(
+                        "reference", new References(exchange.placement().clusterName()).reference(ref));
+        if (step.isOpen()) {
+            json.writeStringProperty("status", "open").writeNumberProperty("open_for_ms", ageMs(step.sinceMs()));
+        } else {
+            json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : "declined");
+            Json.optional(json, "gateway_operation", step.operation());
+        }
+        inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
+        json.writeEndObject();
+    }
+
+    private static void progress(CallProgress call, JsonGenerator json) {
+        json.writeObjectPropertyStart("progress")
+                .writeStringProperty("activity", Json.name(call.activity()))
+                .writeNumberProperty("requests", call.requests())
+                .writeBooleanProperty("outcome_unknown", call.outcomeUnknown());
+        Json.optional(json, "last_result", call.lastResult() == null ? "" : Json.name(call.lastResult()));
+        if (call.activity() == CallProgress.Activity.PAUSED) {
+            json.writeNumberProperty("next_in_ms", call.pauseLeftMs());
+        }
+        json.writeEndObject();
+    }
+
+    private long ageMs(long sinceMs) {
+        return Math.max(0, exchange.lane().loop().wallMs() - sinceMs);
+    }
+}
