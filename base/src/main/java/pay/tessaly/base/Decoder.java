@@ -78,9 +78,13 @@ public final class Decoder {
 
     /** What {@link Encoder#checked} wrote. If that is cut short or damaged, returns null and stays where it was. */
     public @Nullable Decoder checked() {
+        return checked(0);
+    }
+
+    public @Nullable Decoder checked(int salt) {
         int start = offset;
         try {
-            int expected = fixed32();
+            int expected = salt ^ fixed32();
             int length = count();
             if (length > 0 && length <= remaining() && expected == Encoder.checksum(buffer, offset, length)) {
                 return take(length);

@@ -68,7 +68,12 @@ public final class Encoder {
 
     /** Like {@link #bytes}, behind a checksum. The payload must not be empty, so that zeros never pass for one. */
     public Encoder checked(Encoder payload) {
-        return fixed32(checksum(payload.buffer, 0, payload.size)).bytes(payload);
+        return checked(payload, 0);
+    }
+
+    /** It reads back only with the same salt. */
+    public Encoder checked(Encoder payload, int salt) {
+        return fixed32(salt ^ checksum(payload.buffer, 0, payload.size)).bytes(payload);
     }
 
     static int checksum(byte[] bytes, int offset, int length) {

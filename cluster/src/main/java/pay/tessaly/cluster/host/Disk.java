@@ -18,6 +18,9 @@ public interface Disk {
     /** After a crash the file has either its old content or this one; on return, this one. */
     void replace(String name, byte[] content);
 
+    /** Durable on return. */
+    void rename(String from, String to);
+
     /** The names directly inside a folder. */
     List<String> list(String folder);
 

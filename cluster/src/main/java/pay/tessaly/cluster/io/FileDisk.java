@@ -79,8 +79,13 @@ public final class FileDisk implements Disk {
         draft.write(0, content, content.length);
         draft.sync();
         draft.close();
-        io(() -> Files.move(root.resolve(name + ".new"), root.resolve(name), StandardCopyOption.ATOMIC_MOVE));
-        syncFolder(folderOf(root.resolve(name)));
+        rename(name + ".new", name);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        whenRoom(() -> Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+        syncFolder(folderOf(root.resolve(to)));
     }
 
     @Override

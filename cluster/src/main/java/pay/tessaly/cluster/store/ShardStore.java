@@ -109,7 +109,7 @@ public final class ShardStore {
                     file().file.sync();
                     Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
                     wal.keep(shard, position);
-                    wal.trim();
+
                     file().indexUpTo(snapshot.historyEnd());
                 },
                 () -> {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,11 +41,9 @@ public final class Storage {
                 recovered.put(shard, Checkpoint.read(in));
             }
         }
-        long usedUpTo = recovered.values().stream()
-                .mapToLong(Checkpoint::walPosition)
-                .max()
-                .orElse(0);
-        wal = new Wal(host.disk(), host.logWriter(), segmentBytes, usedUpTo, (shard, position, record) -> {
+        List<Long> starts =
+                recovered.values().stream().map(Checkpoint::walPosition).toList();
+        wal = new Wal(host.disk(), host.logWriter(), segmentBytes, starts, (shard, position, record) -> {
             Checkpoint checkpoint = recovered.get(shard);
             if (checkpoint != null && position >= checkpoint.walPosition()) {
                 checkpoint.log().replay(record);

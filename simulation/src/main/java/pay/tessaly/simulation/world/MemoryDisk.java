@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -117,6 +118,13 @@ public final class MemoryDisk implements Disk {
         file.write(0, content, content.length);
         file.sync();
         files.put(name, file);
+        waitForDevice();
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        step();
+        files.put(to, Objects.requireNonNull(files.remove(from)));
         waitForDevice();
     }
 
