@@ -51,16 +51,7 @@ public final class Consensus {
 
     private static final long MAX_LAG_ENTRIES = 4;
     private static final byte[] NO_COMMANDS = {};
-    private static final RaftConfig CONFIG = RaftConfig.newBuilder()
-            .setLeaderHeartbeatPeriodSecs(1)
-            .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
-            .setLeaderElectionTimeoutMillis(150 * Tasks.SPEED_UP)
-            .setMaxPendingLogEntryCount(1000)
-            .setAppendEntriesRequestBatchSize(32)
-            .setCommitCountToTakeSnapshot(2048)
-            .setTransferSnapshotsFromFollowersEnabled(false)
-            .setRaftNodeReportPublishPeriodSecs(3600)
-            .build();
+    private static final int TRIM_EVERY_ENTRIES = 2048;
 
     /** The replica around this member. */
     public interface Owner {
@@ -111,7 +102,7 @@ public final class Consensus {
         node = RaftNode.newBuilder()
                 .setGroupId(Messages.GROUP)
                 .setRestoredState(store.restore(self))
-                .setConfig(CONFIG)
+                .setConfig(config(log.applied().index()))
                 .setExecutor(tasks)
                 .setClock(tasks)
                 .setRandom(new Random(loop.random().nextLong()))
@@ -119,6 +110,27 @@ public final class Consensus {
                 .setTransport(callbacks)
                 .setStateMachine(callbacks)
                 .setRaftNodeReportListener(report -> guarded(() -> onReport(report.getReason())))
+                .build();
+    }
+
+    /**
+     * The library trims its log at each multiple of a count, and keeps the last tenth. If that reaches back before the
+     * entry that it was started from, it takes the missing entries to be there. So the count is chosen to avoid that.
+     */
+    private static RaftConfig config(long startIndex) {
+        int trimEvery = TRIM_EVERY_ENTRIES;
+        while (trimEvery - startIndex % trimEvery <= trimEvery / 10 + 1) {
+            trimEvery++;
+        }
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
+                .setLeaderElectionTimeoutMillis(150 * Tasks.SPEED_UP)
+                .setMaxPendingLogEntryCount(1000)
+                .setAppendEntriesRequestBatchSize(32)
+                .setCommitCountToTakeSnapshot(trimEvery)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(3600)
                 .build();
     }
 
