@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.Protocol;
 import pay.tessaly.server.console.SandboxRoutes;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.metrics.Metric;
 import picocli.CommandLine.Command;
@@ -89,6 +93,7 @@ public final class NodeCommand implements Callable<Integer> {
                 lane -> options.gateways.stream()
                         .map(url -> endpoint(loops.get(lane), url))
                         .toList(),
+                (lane, origin) -> new HttpReceiver(new HttpClient(loops.get(lane), origin, null, Protocol.HTTP_1_1)),
                 SandboxRoutes.at(
                         System.getenv(SandboxRoutes.URL_VARIABLE),
                         config.adminKey(),
@@ -126,6 +131,18 @@ public final class NodeCommand implements Callable<Integer> {
     private static HttpGateway.Endpoint endpoint(HttpClient client) {
         return (request, timeoutMs, then) ->
                 client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
+    }
+
+    private record HttpReceiver(HttpClient client) implements Receiver {
+        @Override
+        public void send(Request request, long timeoutMs, Consumer<Response> then) {
+            client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
     }
 
     private static void leave(Node node) {

@@ -5,12 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
+import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.access.KeyRoutes;
+import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.api.Api;
 import pay.tessaly.server.api.BalanceRoutes;
 import pay.tessaly.server.api.CallbackRoute;
@@ -21,6 +26,10 @@ import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.console.ConsoleRoutes;
+import pay.tessaly.server.events.EventAnnex;
+import pay.tessaly.server.events.EventFeed;
+import pay.tessaly.server.events.Receiver;
+import pay.tessaly.server.events.WebhookRoutes;
 import pay.tessaly.server.finance.AdjustmentRoutes;
 import pay.tessaly.server.finance.HoldRoutes;
 import pay.tessaly.server.finance.RunRoutes;
@@ -28,8 +37,14 @@ import pay.tessaly.server.finance.StatementRoutes;
 import pay.tessaly.server.finance.TaxRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.HttpGateway;
+import pay.tessaly.server.gateway.HttpSettlements;
 import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.gateway.Settlements;
 import pay.tessaly.server.metrics.NodeMeters;
+import pay.tessaly.server.reconcile.BreakRoutes;
+import pay.tessaly.server.reconcile.LateFactRoute;
+import pay.tessaly.server.reconcile.ReconcileAnnex;
+import pay.tessaly.server.reconcile.StatusRoute;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.verify.VerifyRoute;
 
@@ -38,23 +53,29 @@ public final class Server {
     private final ServerConfig config;
     private final IntFunction<List<HttpGateway.Endpoint>> endpoints;
     private final Map<Integer, GatewayDesk> desks = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
+    private final Receiver.Factory receivers;
     private final NodeMeters meters;
     private final Node node;
     private final Api api;
 
     /** @param endpoints gives each lane its own clients for the gateway's addresses */
-    public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints) {
-        this(config, host, endpoints, List.of());
+    public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, Receiver.Factory receivers) {
+        this(config, host, endpoints, receivers, List.of());
     }
 
     /** @param sandbox the routes that only the nodes of {@code tpay up} have */
     public Server(
-            ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, List<Route> sandbox) {
+            ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, Receiver.Factory receivers, List<Route> sandbox) {
+this.receivers = receivers;
         this.config = config;
         this.endpoints = endpoints;
         meters = new NodeMeters(host);
         node = new Node(
-                config.node(), host, (lane, shard, archive) -> Kinds.create(lane, shard, archive, deskOf(lane)));
+                config.node(),
+                host,
+                (lane, shard, archive) -> Kinds.create(
+                        lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
         List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
@@ -72,6 +93,9 @@ public final class Server {
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());
         routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
+        routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
+        routes.addAll(BreakRoutes.ALL);
+        routes.addAll(new WebhookRoutes(config.seal()).routes());
         api = new Api(node, config.adminKey(), routes);
     }
 
@@ -85,6 +109,18 @@ public final class Server {
                     config.gatewayKeyTtlMs(),
                     meters.of(lane));
         });
+    }
+
+    /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
+    private List<Annex> annexes(Lane lane, Shard shard, Archive archive, Books books) {
+        List<Settlements> settlements = feeds.computeIfAbsent(
+                lane.index(),
+                index -> endpoints.apply(index).stream()
+                        .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
+                        .toList());
+        return List.of(
+                new ReconcileAnnex(lane, shard, archive, new Reconciliation(shard.id(), archive, books), settlements),
+                new EventAnnex(lane, shard, archive, config.seal(), receivers));
     }
 
     public NodeMeters meters() {

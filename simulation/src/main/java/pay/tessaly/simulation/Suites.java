@@ -8,6 +8,8 @@ import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
+import pay.tessaly.simulation.reconcile.Discrepancies;
+import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -19,6 +21,7 @@ public final class Suites {
 
     public static final List<Listed> ALL = List.of(
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
+            new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
             new Listed(
                     new Suite(
                             "finance",
@@ -62,6 +65,17 @@ public final class Suites {
 
     private static Shape electionShape(Timeline time) {
         return Shape.small(time).withNodes(3, 0).withShards(1, 1).withFaultyMs(15_000);
+    }
+
+    /** Planted breaks make the journal differ from the true record on purpose, so this has traffic and checks of its own. */
+    private static List<Scenario> reconcile(World world) {
+        Scenario subscribers = new Subscribers(world);
+        return List.of(new Faults(world), new Discrepancies(world), subscribers, new ReplicasAgree(world));
+    }
+
+    /** Long enough for breaks to be proved, and for some rows to be saved whole, while nodes still fail. */
+    private static Shape reconcileShape(Timeline time) {
+        return Shape.small(time).withFaultyMs(time.between(15_000, 90_000));
     }
 
     /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */

@@ -187,4 +187,13 @@ final class Leadership implements Leader {
     public boolean isDiskNearlyFull() {
         return storage.isNearlyFull();
     }
+
+    @Override
+    public void later(long delayMs, Runnable task) {
+        loop.schedule(delayMs, () -> {
+            if (!ended) {
+                guard.execute(task);
+            }
+        });
+    }
 }

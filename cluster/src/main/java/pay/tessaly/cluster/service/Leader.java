@@ -14,4 +14,7 @@ public interface Leader {
     long backlogMs();
 
     boolean isDiskNearlyFull();
+
+    /** Runs a task that may read the archive, unless the tenure ends first. */
+    void later(long delayMs, Runnable task);
 }

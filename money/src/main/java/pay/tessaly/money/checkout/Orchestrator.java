@@ -11,6 +11,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
@@ -78,6 +79,9 @@ public final class Orchestrator implements Book {
     }
 
     private void posted(Entry entry, Context context) {
+        if (entry.kind() == EntryKind.CHARGEBACK || entry.kind().isAboutBreak()) {
+            return;
+        }
         if (entry.transfer().isEmpty()) {
             Checkout checkout = requireNonNull(checkouts.findOpen(entry.checkout()));
             checkout.posted(context);
@@ -148,6 +152,23 @@ public final class Orchestrator implements Book {
 
     public int openCheckoutCount() {
         return checkouts.openCount();
+    }
+
+    public Collection<Refund> openRefunds() {
+        return refunds.open();
+    }
+
+    public boolean isOpen(String key) {
+        return checkouts.isOpen(key) || refunds.isOpen(key);
+    }
+
+    public Refundable refundable() {
+        return refundable;
+    }
+
+    /** Queues a chargeback's or a break's entry, which no saga waits for. */
+    public void post(Entry entry) {
+        outbox.add(entry);
     }
 
     public Outbox outbox() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -58,6 +59,10 @@ public final class Outbox implements Encodable {
             }
         }
         return new LedgerCommand.Post(source, from, batch);
+    }
+
+    public boolean holds(Predicate<Entry> which) {
+        return queues.stream().anyMatch(queue -> queue.entries.stream().anyMatch(which));
     }
 
     public int ledgerShards() {

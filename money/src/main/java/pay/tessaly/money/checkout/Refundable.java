@@ -5,12 +5,12 @@ import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.Stored;
 
 /** How much of each leg can still be refunded. A refund counts from its reservation, so racing ones can't overshoot. */
-record Refundable(Archive archive) {
-    Split left(String checkout, Order.Leg leg) {
+public record Refundable(Archive archive) {
+    public Split left(String checkout, Order.Leg leg) {
         return leg.split().minus(taken(checkout, leg.seller()));
     }
 
-    void take(String checkout, String seller, Split share) {
+    public void take(String checkout, String seller, Split share) {
         archive.append(
                 Stored.REFUNDABLE,
                 key(checkout, seller),

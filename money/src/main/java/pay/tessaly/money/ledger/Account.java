@@ -11,7 +11,10 @@ public enum Account {
     TAX("platform:tax"),
     REFUNDS_DUE("platform:refunds_due"),
     TAX_REMITTED("platform:tax_remitted"),
-    ADJUSTMENTS("platform:adjustments");
+    ADJUSTMENTS("platform:adjustments"),
+    /** Holds what reconciliation found, until someone decides whose it is. */
+    SUSPENSE("platform:suspense"),
+    WRITE_OFFS("platform:write_offs");
 
     public static final List<Account> ALL = List.of(values());
 

@@ -5,7 +5,9 @@ import static pay.tessaly.money.ledger.Account.FEES;
 import static pay.tessaly.money.ledger.Account.IN_TRANSIT;
 import static pay.tessaly.money.ledger.Account.PAYABLE;
 import static pay.tessaly.money.ledger.Account.REFUNDS_DUE;
+import static pay.tessaly.money.ledger.Account.SUSPENSE;
 import static pay.tessaly.money.ledger.Account.TAX;
+import static pay.tessaly.money.ledger.Account.WRITE_OFFS;
 
 import java.util.List;
 
@@ -35,7 +37,15 @@ public enum EntryKind {
     PAYOUT_FAILED(new Move(IN_TRANSIT, PAYABLE, Part.WHOLE)),
     TAX_REMITTED(new Move(TAX, Account.TAX_REMITTED, Part.WHOLE)),
     /** Its one move is named in the entry. */
-    ADJUSTMENT;
+    ADJUSTMENT,
+    CHARGEBACK(new Move(PAYABLE, CLEARING, Part.WHOLE)),
+    PAYOUT_RETURNED(new Move(CLEARING, PAYABLE, Part.WHOLE)),
+    BREAK_SURPLUS(new Move(CLEARING, SUSPENSE, Part.WHOLE)),
+    BREAK_SHORTFALL(new Move(SUSPENSE, CLEARING, Part.WHOLE)),
+    BREAK_GAIN(new Move(SUSPENSE, WRITE_OFFS, Part.WHOLE)),
+    BREAK_LOSS(new Move(WRITE_OFFS, SUSPENSE, Part.WHOLE)),
+    BREAK_CREDITED(new Move(SUSPENSE, PAYABLE, Part.WHOLE)),
+    BREAK_CHARGED(new Move(PAYABLE, SUSPENSE, Part.WHOLE));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -66,5 +76,10 @@ public enum EntryKind {
 
     public List<Move> moves() {
         return moves;
+    }
+
+    /** Such an entry's transfer is the break's id, a colon and its cause. */
+    public boolean isAboutBreak() {
+        return compareTo(BREAK_SURPLUS) >= 0 && compareTo(BREAK_CHARGED) <= 0;
     }
 }

@@ -1,5 +1,7 @@
 package pay.tessaly.money.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -97,6 +99,16 @@ public final class Ledger implements Book {
 
     public Finance finance() {
         return finance;
+    }
+
+    public void markReturned(String key) {
+        Payout payout = requireNonNull(payouts.find(key));
+        payout.markReturned();
+        payouts.changed(payout, Effects.NONE);
+    }
+
+    public boolean isOpen(String key) {
+        return payouts.isOpen(key);
     }
 
     public Journal journal() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -16,7 +17,7 @@ import pay.tessaly.money.saga.Step;
  * Pays a seller from their payable balance.
  *
  * <pre>
- * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID
+ * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID ─ sent back by the bank ─► RETURNED
  *    │                             └───── declined: give back ─► DECLINED
  *    ├─ on hold ─► HELD
  *    └─ not covered ─► INSUFFICIENT_FUNDS
@@ -28,7 +29,8 @@ public final class Payout implements Saga {
         PAID,
         DECLINED,
         INSUFFICIENT_FUNDS,
-        HELD;
+        HELD,
+        RETURNED;
 
         static final List<Phase> ALL = List.of(values());
     }
@@ -79,6 +81,11 @@ public final class Payout implements Saga {
         return true;
     }
 
+    void markReturned() {
+        Invariant.check(phase == Phase.PAID, "only a paid payout comes back");
+        phase = Phase.RETURNED;
+    }
+
     private Entry entry(EntryKind kind, String operation) {
         return new Entry(kind, seller, currency, Split.whole(amount), "", id, operation);
     }
@@ -97,7 +104,7 @@ public final class Payout implements Saga {
 
     @Override
     public int version() {
-        return isFinal() ? 2 : 1;
+        return phase == Phase.RETURNED ? 3 : isFinal() ? 2 : 1;
     }
 
     @Override

@@ -53,6 +53,10 @@ public final class Sagas<S extends Saga> implements Encodable {
                 .toList();
     }
 
+    public boolean isOpen(String key) {
+        return active.containsKey(key) || packed.get(key) != null;
+    }
+
     public int openCount() {
         return active.size() + packed.size();
     }

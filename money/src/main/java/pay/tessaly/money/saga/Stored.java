@@ -7,6 +7,10 @@ public final class Stored {
     public static final int REFUNDABLE = 3;
     public static final int PAYOUT = 4;
     public static final int JOURNAL_ENTRY = 5;
+    public static final int LATE_FACT = 10;
+    public static final int BREAK = 11;
+    public static final int BREAK_INDEX = 12;
+    public static final int LATE_FACT_INDEX = 13;
     public static final int MARKER = 20;
     public static final int SEAL = 21;
     public static final int DAY_TOTALS = 22;

@@ -1,14 +1,17 @@
 package pay.tessaly.server.api;
 
+import java.util.function.Supplier;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.gateway.GatewayOperation;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Sighting;
+import pay.tessaly.server.reconcile.ReconcileAnnex;
 import pay.tessaly.server.shard.Kinds;
 import tools.jackson.core.JacksonException;
 
@@ -27,9 +30,15 @@ public record CallbackRoute(CallbackSecrets secrets) {
                     "bad_signature",
                     "the webhook-signature is wrong, or the webhook-timestamp is over 5 minutes off");
         }
-        GatewayOperation operation = parse(exchange.request().body());
+        GatewayOperation operation =
+                parse(() -> GatewayOperation.ofCallback(exchange.request().body()));
         OperationRef ref = new References(exchange.placement().clusterName()).parse(operation.reference());
-        if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
+        if (ref != null && operation.isLateFact() && operation.status().equals("succeeded")) {
+            exchange.write(
+                    exchange.placement().owner(Kinds.of(ref), ref.owner()),
+                    ReconcileAnnex.addressed(new ReconcileCommand.TakeBack(parse(operation::movement), ref)),
+                    _ -> exchange.respond(TAKEN));
+        } else if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
             exchange.write(
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),
                     Command.settle(decided.toOutcome(ref)),
@@ -39,9 +48,9 @@ public record CallbackRoute(CallbackSecrets secrets) {
         }
     }
 
-    private static GatewayOperation parse(byte[] body) {
+    private static <T> T parse(Supplier<T> reader) {
         try {
-            return GatewayOperation.ofCallback(body);
+            return reader.get();
         } catch (JacksonException _) {
             throw new Problem(400, "malformed_json", "the body is not valid JSON");
         } catch (MalformedException wrong) {

@@ -147,11 +147,15 @@ public final class Exchange {
 
     /** Asks every shard of a kind, and gives the answers in the shards' order. */
     public void readAll(String kind, Encodable query, Consumer<List<Decoder>> then) {
-        List<Shard> shards = placement().shards(kind);
+        readEach(placement().shards(kind), query, then);
+    }
+
+    /** @param shards in the order of their ids, which is that of the answers */
+    public void readEach(List<Shard> shards, Encodable query, Consumer<List<Decoder>> then) {
         Map<Integer, Decoder> answers = new TreeMap<>();
         for (Shard shard : shards) {
             read(shard, query, answer -> {
-                answers.put(shard.index(), answer);
+                answers.put(shard.id(), answer);
                 if (answers.size() == shards.size()) {
                     then.accept(List.copyOf(answers.values()));
                 }
@@ -167,7 +171,8 @@ public final class Exchange {
         throw Problem.of(answer);
     }
 
-    static Decoder open(Answer answer) {
+    /** The body of an answer, after its verdict. */
+    public static Decoder open(Answer answer) {
         Decoder body = body(answer);
         Verdict verdict = body.choice(Verdict.ALL);
         if (verdict != Verdict.OK) {

@@ -106,6 +106,14 @@ public final class Fields {
         return items;
     }
 
+    public List<String> texts(String name) {
+        JsonNode array = object.path(name);
+        if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isString)) {
+            throw invalid(name, "must be a list of one or more strings");
+        }
+        return array.valueStream().map(JsonNode::stringValue).toList();
+    }
+
     public Problem invalid(String name, String rule) {
         return Problem.invalid(prefix + name, rule);
     }

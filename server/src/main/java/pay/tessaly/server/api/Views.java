@@ -114,7 +114,12 @@ public final class Views {
                 .writeStringProperty("posted_at", Json.time(posted.postedAtMs()));
         Json.optional(json, "seller", entry.seller());
         Json.optional(json, "checkout", entry.checkout());
-        Json.optional(json, transferField(entry), entry.transfer());
+        if (entry.kind().isAboutBreak()) {
+            String[] label = entry.transfer().split(":");
+            json.writeStringProperty("break", label[0]).writeStringProperty("cause", label[1]);
+        } else {
+            Json.optional(json, transferField(entry), entry.transfer());
+        }
         Adjustment adjustment = entry.adjustment();
         if (adjustment != null) {
             json.writeStringProperty("reason", adjustment.reason()).writeStringProperty("key", adjustment.keyName());

@@ -1,13 +1,18 @@
 package pay.tessaly.server.gateway;
 
+import java.util.Locale;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** The fields of a gateway's operation that matter here. */
-public record GatewayOperation(String id, String type, String reference, String status) {
+public record GatewayOperation(
+        String id, String type, String reference, String status, String currency, long amount, String parent) {
     private static final int MAX_ID_CHARS = 32;
+    private static final int CURRENCY_CHARS = 3;
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
@@ -21,6 +26,9 @@ public record GatewayOperation(String id, String type, String reference, String 
         String type = "";
         String reference = "";
         String status = "";
+        String currency = "";
+        long amount = -1;
+        String parent = "";
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
@@ -28,13 +36,39 @@ public record GatewayOperation(String id, String type, String reference, String 
                 case "type" -> type = parser.getValueAsString("");
                 case "reference" -> reference = parser.getValueAsString("");
                 case "status" -> status = parser.getValueAsString("");
+                case "currency" -> currency = parser.getValueAsString("");
+                case "amount" -> amount = parser.getValueAsLong(-1);
+                case "parent" -> parent = parser.getValueAsString("");
                 default -> parser.skipChildren();
             }
         }
+        return new GatewayOperation(checkedId(id), type, reference, status, currency, amount, parent);
+    }
+
+    private static String checkedId(String id) {
         if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
             throw new MalformedException("an operation needs an id of 1 to 32 characters");
         }
-        return new GatewayOperation(id, type, reference, status);
+        return id;
+    }
+
+    /** The money that it moved. Throws {@link MalformedException} unless it is of a type that moves any. */
+    public Movement movement() {
+        return movement(id, type, currency, amount, parent);
+    }
+
+    static Movement movement(String id, String type, String currency, long amount, String parent) {
+        Movement.Type known = Movement.Type.named(type);
+        if (known == null || currency.length() != CURRENCY_CHARS || amount < 0 || amount > Split.MAX_AMOUNT) {
+            throw new MalformedException(
+                    "an operation needs a known type, a currency code and an amount from 0 to " + Split.MAX_AMOUNT);
+        }
+        return new Movement(
+                checkedId(id),
+                known,
+                currency.toUpperCase(Locale.ROOT),
+                amount,
+                known.isLateFact() ? checkedId(parent) : "");
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */

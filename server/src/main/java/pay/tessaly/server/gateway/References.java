@@ -5,22 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.api.Valid;
 
 /** The gateway's reference and idempotency key for an operation: {@code cluster:kind:owner:part:attempt}. */
 public record References(String cluster) {
     private static final int MAX_KEY_CHARS = 128;
-    private static final List<String> KINDS = List.of("a", "c", "v", "x", "r", "p");
-    private static final Pattern FORM = Pattern.compile("([^:]+):([acvxrp]):([^:]+):([^:]*):([0-9]{1,9})");
+    private static final String KINDS = "acvxrp";
 
     public String reference(OperationRef ref) {
         return cluster
                 + ':'
-                + KINDS.get(ref.kind().ordinal())
+                + KINDS.charAt(ref.kind().ordinal())
                 + ':'
                 + ref.owner()
                 + ':'
@@ -43,14 +40,31 @@ public record References(String cluster) {
 
     /** Null for a reference that this cluster didn't make. */
     public @Nullable OperationRef parse(String reference) {
-        Matcher parts = FORM.matcher(reference);
-        if (!parts.matches() || !parts.group(1).equals(cluster)) {
+        int kindAt = cluster.length() + 1;
+        int partAt = reference.indexOf(':', kindAt + 2) + 1;
+        int attemptAt = reference.indexOf(':', partAt) + 1;
+        if (partAt == 0
+                || attemptAt == 0
+                || !reference.startsWith(cluster)
+                || reference.charAt(kindAt - 1) != ':'
+                || reference.charAt(kindAt + 1) != ':') {
             return null;
         }
-        return new OperationRef(
-                OperationRef.Kind.ALL.get(KINDS.indexOf(parts.group(2))),
-                parts.group(3),
-                parts.group(4),
-                Integer.parseInt(parts.group(5)));
+        int kind = KINDS.indexOf(reference.charAt(kindAt));
+        String owner = reference.substring(kindAt + 2, partAt - 1);
+        String part = reference.substring(partAt, attemptAt - 1);
+        int attempt = attemptIn(reference, attemptAt);
+        return kind >= 0 && attempt >= 0 && Valid.isId(owner) && (part.isEmpty() || Valid.isId(part))
+                ? new OperationRef(OperationRef.Kind.ALL.get(kind), owner, part, attempt)
+                : null;
+    }
+
+    /** The number that ends the reference, or -1. */
+    private static int attemptIn(String reference, int from) {
+        try {
+            return Integer.parseInt(reference, from, reference.length(), 10);
+        } catch (NumberFormatException _) {
+            return -1;
+        }
     }
 }

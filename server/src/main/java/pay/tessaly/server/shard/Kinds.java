@@ -1,14 +1,21 @@
 package pay.tessaly.server.shard;
 
 import java.util.List;
+import java.util.function.Function;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.CheckoutBooks;
+import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.annex.Annex;
+import pay.tessaly.server.annex.AnnexedService;
 import pay.tessaly.server.gateway.GatewayDesk;
 
 /** The two kinds of shard. Their names are also the roles that a node can have. */
@@ -38,14 +45,27 @@ public final class Kinds {
         return ref.kind() == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
     }
 
-    public static Service create(Lane lane, Shard shard, Archive archive, GatewayDesk desk) {
+    /** Every checkout and ledger shard, in the order of their ids. */
+    public static List<Shard> shards(Placement placement) {
+        return placement.shards().stream()
+                .filter(shard -> ALL.contains(shard.kind()))
+                .toList();
+    }
+
+    /** @param annexes makes the shard's annexes, given its own records */
+    public static Service create(
+            Lane lane, Shard shard, Archive archive, GatewayDesk desk, Function<Books, List<Annex>> annexes) {
         Site site = new Site(lane, shard, archive, desk);
         if (shard.kind().equals(LEDGER)) {
             Ledger ledger = new Ledger(archive);
-            return new BookService(ledger, leader -> new LedgerTenure(site, leader, ledger));
+            return new AnnexedService(
+                    new BookService(ledger, leader -> new LedgerTenure(site, leader, ledger)),
+                    annexes.apply(new PayoutBooks(ledger)));
         }
         Orchestrator orchestrator =
                 new Orchestrator(archive, lane.view().placement().shards(LEDGER).size());
-        return new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator));
+        return new AnnexedService(
+                new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator)),
+                annexes.apply(new CheckoutBooks(orchestrator)));
     }
 }

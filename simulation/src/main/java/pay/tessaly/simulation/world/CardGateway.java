@@ -64,6 +64,15 @@ public final class CardGateway implements Surroundings {
         return answers.getFirst();
     }
 
+    /** The whole settlement feed, planted breaks included. It lets time pass, so it is not for use inside an event. */
+    public String settlements() {
+        List<Response> answers = new ArrayList<>();
+        Request request = Request.get("/v1/settlements?limit=100000", Headers.of("authorization", "Bearer " + KEY));
+        world.exchange(handler, request, 5000, answers::add);
+        time.passUntil(() -> !answers.isEmpty(), 10_000);
+        return answers.getFirst().status() == 200 ? answers.getFirst().bodyText() : settlements();
+    }
+
     /** Whether no request is held up or running, and no operation is pending. */
     public boolean isIdle() {
         return gateway.stats().unsettled() == 0;

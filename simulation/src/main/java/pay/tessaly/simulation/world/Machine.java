@@ -88,7 +88,11 @@ public final class Machine {
                 started.newStrand(true),
                 () -> started.newStrand(true));
         started.run(() -> {
-            server = new Server(config(), host, lane -> List.of(world.gateway().endpoint(this, loops.get(lane))));
+            server = new Server(
+                    config(),
+                    host,
+                    lane -> List.of(world.gateway().endpoint(this, loops.get(lane))),
+                    (lane, _) -> world.receiver(loops.get(lane)));
             server.node().start();
         });
     }

@@ -12,11 +12,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.shard.Kinds;
 
 /** Everything that one run has. */
@@ -31,6 +33,7 @@ public final class World {
     private final Client client;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
+    private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private boolean healed;
 
     public World(Timeline time, Shape shape) {
@@ -123,6 +126,23 @@ public final class World {
                 wires.latencyUs(),
                 () -> server.handle(
                         request, response -> time.afterUs(wires.latencyUs(), () -> finish.accept(response))));
+    }
+
+    /** Gets the requests to every webhook. */
+    public void receiveWebhooks(Handler handler) {
+        webhooks = handler;
+    }
+
+    Receiver receiver(Loop loop) {
+        return new Receiver() {
+            @Override
+            public void send(Request request, long timeoutMs, Consumer<Response> then) {
+                exchange(webhooks, request, timeoutMs, response -> loop.execute(() -> then.accept(response)));
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     /** Whether clients still start new work, and faults are still drawn. */

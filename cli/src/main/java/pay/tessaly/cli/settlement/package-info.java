@@ -1,0 +1,2 @@
+/** Checks a settlement file against the journal. */
+package pay.tessaly.cli.settlement;

@@ -1,0 +1,124 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.ledger.Payout;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
+
+/** A movement that this shard has on record, and whom it concerns. A payout has no checkout. */
+public record Booked(Movement movement, String checkout, String seller) implements Encodable {
+    /** Lists the movements in a record of the archive. Over the whole archive, each is listed once. */
+    public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
+        switch (item.kind()) {
+            case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
+            case Stored.REFUND, Stored.PAYOUT -> {
+                Saga saga = transferIn(item);
+                // A returned payout was archived before, when it was paid.
+                if (!(saga instanceof Payout payout && payout.phase() == Payout.Phase.RETURNED)) {
+                    forEachIn(saga, action);
+                }
+            }
+            case Stored.LATE_FACT -> action.accept(LateFact.read(item.value()).booked());
+            default -> {}
+        }
+    }
+
+    private static Saga transferIn(Archive.Item item) {
+        return item.kind() == Stored.REFUND
+                ? Refund.read(item.key(), item.value())
+                : Payout.read(item.key(), item.value());
+    }
+
+    /** The movements of the saga or late fact whose latest record this is. */
+    public static List<Booked> allOf(Archive.Item item) {
+        List<Booked> all = new ArrayList<>();
+        if (item.kind() == Stored.PAYOUT) {
+            forEachIn(transferIn(item), all::add);
+        } else {
+            forEachIn(item, all::add);
+        }
+        return all;
+    }
+
+    private static void forEachIn(Saga saga, Consumer<Booked> action) {
+        switch (saga) {
+            case Checkout checkout -> {
+                Order order = checkout.order();
+                for (int leg = 0; leg < order.legs().size(); leg++) {
+                    Order.Leg sold = order.legs().get(leg);
+                    long amount = sold.split().amount();
+                    CheckoutSteps steps = checkout.steps();
+                    offer(
+                            steps.capture(leg),
+                            Movement.Type.CAPTURE,
+                            order.currency(),
+                            amount,
+                            saga.key(),
+                            sold.seller(),
+                            action);
+                    offer(
+                            steps.reversal(leg),
+                            Movement.Type.REFUND,
+                            order.currency(),
+                            amount,
+                            saga.key(),
+                            sold.seller(),
+                            action);
+                }
+            }
+            case Refund refund ->
+                offer(
+                        refund.step(),
+                        Movement.Type.REFUND,
+                        refund.currency(),
+                        refund.split().amount(),
+                        Saga.ownerOf(saga.key()),
+                        refund.seller(),
+                        action);
+            case Payout payout ->
+                offer(
+                        payout.step(),
+                        Movement.Type.PAYOUT,
+                        payout.currency(),
+                        payout.amount(),
+                        "",
+                        Saga.ownerOf(saga.key()),
+                        action);
+            default -> {}
+        }
+    }
+
+    private static void offer(
+            Step step,
+            Movement.Type type,
+            String currency,
+            long amount,
+            String checkout,
+            String seller,
+            Consumer<Booked> action) {
+        if (step.hasSucceeded()) {
+            action.accept(new Booked(new Movement(step.operation(), type, currency, amount, ""), checkout, seller));
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        movement.write(out);
+        out.text(checkout).text(seller);
+    }
+
+    public static Booked read(Decoder in) {
+        return new Booked(Movement.read(in), in.text(), in.text());
+    }
+}

@@ -1,0 +1,39 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.function.Predicate;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.saga.OperationRef;
+
+/** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
+public sealed interface Books permits CheckoutBooks, PayoutBooks {
+    /** Whether a late fact can be booked. */
+    enum Fit {
+        NOW,
+        /** Work in flight decides how it is booked. */
+        LATER,
+        /** It takes back nothing that the shard knows of. */
+        NEVER
+    }
+
+    void post(Entry entry, long nowMs);
+
+    /** Whether such an entry has yet to reach the ledger. */
+    boolean owes(Predicate<Entry> which);
+
+    boolean isOpen(String sagaKey);
+
+    /** Whether the shard may be moving money just now. */
+    boolean isBusy();
+
+    Fit fit(Movement fact, OperationRef parent);
+
+    /** Books a late fact that fits now. Returns the part of its amount that is no seller's to bear. */
+    long book(Movement fact, OperationRef parent, long nowMs);
+
+    static boolean hasOpenCall(Book book) {
+        boolean[] found = {false};
+        book.forEachOpenSaga(saga -> saga.forEachOpenCall(_ -> found[0] = true));
+        return found[0];
+    }
+}

@@ -1,0 +1,157 @@
+package pay.tessaly.money.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/** One shard's breaks, and their entries. A restore can bring millions, so they live in the archive, with a bit each here. */
+public final class Breaks implements Encodable {
+    private final int shard;
+    private final Archive archive;
+    private final Books books;
+    private final BitSet open = new BitSet();
+    private int count;
+
+    Breaks(int shard, Archive archive, Books books) {
+        this.shard = shard;
+        this.archive = archive;
+        this.books = books;
+    }
+
+    /**
+     * Books a difference, so that the clearing account follows the gateway's record. If it is the side that an earlier
+     * break lacked, the two become one, and whatever was booked for the earlier is taken back.
+     *
+     * @param cleared gets what the entries add to the clearing account
+     */
+    void raise(Difference found, Sums cleared, long nowMs) {
+        String operationKey = "!operation:" + found.either().id();
+        Archive.Item indexed = archive.find(operationKey);
+        Break earlier = indexed == null ? null : find(indexed.value().count());
+        Difference whole = earlier == null ? null : earlier.difference().completedBy(found);
+        if (earlier != null && whole != null) {
+            moveFromSuspense(earlier, -1, nowMs);
+            moveToSuspense(earlier, -1, cleared, nowMs);
+            boolean agrees = whole.amounts().isEmpty();
+            Break merged = earlier.changed(whole, agrees ? Break.Resolution.MATCHED : Break.Resolution.OPEN, "", nowMs);
+            moveToSuspense(save(merged), 1, cleared, nowMs);
+        } else if (!found.amounts().isEmpty()) {
+            boolean repeated = earlier != null && found.inLedger() == null;
+            add(repeated ? found.because(Difference.Cause.DUPLICATE) : found, cleared, nowMs);
+            if (earlier == null) {
+                archive.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
+            }
+        }
+    }
+
+    /** Books a break that no later record can complete. */
+    void add(Difference found, Sums cleared, long nowMs) {
+        count++;
+        moveToSuspense(
+                save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", nowMs)), 1, cleared, nowMs);
+    }
+
+    /** Answers with the break as it now is, which shows the caller whether its own resolution took effect. */
+    Reply resolve(int number, Break.Resolution how, String note, long nowMs) {
+        Break found = find(number);
+        if (found == null) {
+            return Verdict.NOT_FOUND;
+        }
+        if (found.isOpen()
+                && !(how == Break.Resolution.SELLER
+                        && found.difference().seller().isEmpty())) {
+            found = save(found.changed(found.difference(), how, note, nowMs));
+            moveFromSuspense(found, 1, nowMs);
+        }
+        return Reply.of(found);
+    }
+
+    private void moveToSuspense(Break booked, int sign, Sums cleared, long nowMs) {
+        post(booked, sign, EntryKind.BREAK_SURPLUS, EntryKind.BREAK_SHORTFALL, nowMs);
+        booked.difference().amounts().forEach((currency, amount) -> cleared.add(currency, sign * amount));
+    }
+
+    private void moveFromSuspense(Break resolved, int sign, long nowMs) {
+        switch (resolved.resolution()) {
+            case OPEN, MATCHED -> {}
+            case WRITE_OFF -> post(resolved, sign, EntryKind.BREAK_GAIN, EntryKind.BREAK_LOSS, nowMs);
+            case SELLER -> post(resolved, sign, EntryKind.BREAK_CREDITED, EntryKind.BREAK_CHARGED, nowMs);
+        }
+    }
+
+    private void post(Break about, int sign, EntryKind ifMore, EntryKind ifLess, long nowMs) {
+        Difference difference = about.difference();
+        difference
+                .amounts()
+                .forEach((currency, amount) -> books.post(
+                        new Entry(
+                                sign * amount > 0 ? ifMore : ifLess,
+                                difference.seller(),
+                                currency,
+                                Split.whole(Math.abs(amount)),
+                                difference.checkout(),
+                                about.label(),
+                                difference.either().id()),
+                        nowMs));
+    }
+
+    private Break save(Break changed) {
+        open.set(changed.number(), changed.isOpen());
+        archive.append(Stored.BREAK, key(changed.number()), changed);
+        return changed;
+    }
+
+    public @Nullable Break find(int number) {
+        Archive.Item item = archive.find(key(number));
+        return item == null ? null : Break.read(item.value());
+    }
+
+    /** Oldest first. */
+    public List<Break> list(int afterNumber, boolean onlyOpen, int limit) {
+        List<Break> found = new ArrayList<>();
+        for (int number = afterNumber; number < count && found.size() < limit; ) {
+            number = onlyOpen ? open.nextSetBit(number + 1) : number + 1;
+            if (number < 0) {
+                break;
+            }
+            found.add(requireNonNull(find(number)));
+        }
+        return found;
+    }
+
+    public int openCount() {
+        return open.cardinality();
+    }
+
+    /** Whether entries of this break are still on their way to the ledger. */
+    public boolean isPosting(Break about) {
+        return books.owes(entry -> entry.transfer().startsWith(about.id() + ':'));
+    }
+
+    private static String key(int number) {
+        return "!break:" + number;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(count).bytes(open.toByteArray());
+    }
+
+    void load(Decoder in) {
+        count = in.count();
+        open.or(BitSet.valueOf(in.bytes()));
+    }
+}

@@ -1,0 +1,98 @@
+package pay.tessaly.money.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * How the two records of one operation differ. A side that lacks the operation is null, and what isn't known is empty.
+ *
+ * @param reference the one in the gateway's row
+ */
+public record Difference(
+        Cause cause,
+        @Nullable Movement atGateway,
+        @Nullable Movement inLedger,
+        String reference,
+        String checkout,
+        String seller)
+        implements Encodable {
+    public enum Cause {
+        MISSING_IN_LEDGER,
+        MISSING_AT_GATEWAY,
+        DUPLICATE,
+        WRONG_AMOUNT,
+        WRONG_CURRENCY,
+        /** The part of a chargeback that, with refunds, gave back more than was captured. */
+        OVER_REFUNDED;
+
+        static final List<Cause> ALL = List.of(values());
+
+        public static Cause between(Movement atGateway, Movement inLedger) {
+            return atGateway.currency().equals(inLedger.currency()) ? WRONG_AMOUNT : WRONG_CURRENCY;
+        }
+    }
+
+    public Movement either() {
+        return requireNonNull(atGateway == null ? inLedger : atGateway);
+    }
+
+    /** For each currency, what the gateway's record has more than the ledger's. There are no zeros. */
+    public Map<String, Long> amounts() {
+        Map<String, Long> amounts = new TreeMap<>();
+        if (atGateway != null) {
+            amounts.put(atGateway.currency(), atGateway.net());
+        }
+        if (inLedger != null) {
+            amounts.merge(inLedger.currency(), -inLedger.net(), Long::sum);
+        }
+        amounts.values().removeIf(amount -> amount == 0);
+        return amounts;
+    }
+
+    /** This one with the side that it lacks, or null unless the later one is exactly that side. */
+    @Nullable
+    Difference completedBy(Difference later) {
+        if ((atGateway == null) == (later.atGateway == null) || (inLedger == null) == (later.inLedger == null)) {
+            return null;
+        }
+        Movement row = requireNonNull(atGateway == null ? later.atGateway : atGateway);
+        Movement own = requireNonNull(inLedger == null ? later.inLedger : inLedger);
+        Cause now = row.fingerprint() == own.fingerprint() ? cause : Cause.between(row, own);
+        return new Difference(now, row, own, atGateway == null ? later.reference : reference, checkout, seller);
+    }
+
+    Difference because(Cause other) {
+        return new Difference(other, atGateway, inLedger, reference, checkout, seller);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        writeSide(atGateway, out.choice(cause));
+        writeSide(inLedger, out);
+        out.text(reference).text(checkout).text(seller);
+    }
+
+    private static void writeSide(@Nullable Movement side, Encoder out) {
+        out.flag(side != null);
+        if (side != null) {
+            side.write(out);
+        }
+    }
+
+    public static Difference read(Decoder in) {
+        return new Difference(
+                in.choice(Cause.ALL),
+                in.flag() ? Movement.read(in) : null,
+                in.flag() ? Movement.read(in) : null,
+                in.text(),
+                in.text(),
+                in.text());
+    }
+}

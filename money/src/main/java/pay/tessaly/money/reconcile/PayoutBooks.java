@@ -1,0 +1,66 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.function.Predicate;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.Payout;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
+
+/** A ledger shard's records. Its late facts are returned payouts. */
+public record PayoutBooks(Ledger shard) implements Books {
+    @Override
+    public void post(Entry entry, long nowMs) {
+        shard.journal().post(entry, nowMs);
+    }
+
+    @Override
+    public boolean owes(Predicate<Entry> which) {
+        return false;
+    }
+
+    @Override
+    public boolean isOpen(String sagaKey) {
+        return shard.isOpen(sagaKey);
+    }
+
+    @Override
+    public boolean isBusy() {
+        return Books.hasOpenCall(shard);
+    }
+
+    @Override
+    public Fit fit(Movement fact, OperationRef parent) {
+        if (fact.type() != Movement.Type.PAYOUT_RETURN
+                || !(shard.find(Saga.key(parent.owner(), parent.part())) instanceof Payout payout)) {
+            return Fit.NEVER;
+        }
+        if (!payout.isFinal()) {
+            return Fit.LATER;
+        }
+        return payout.phase() == Payout.Phase.PAID
+                        && payout.step().operation().equals(fact.parent())
+                        && payout.currency().equals(fact.currency())
+                        && fact.amount() <= payout.amount()
+                ? Fit.NOW
+                : Fit.NEVER;
+    }
+
+    @Override
+    public long book(Movement fact, OperationRef parent, long nowMs) {
+        shard.markReturned(Saga.key(parent.owner(), parent.part()));
+        post(
+                new Entry(
+                        EntryKind.PAYOUT_RETURNED,
+                        parent.owner(),
+                        fact.currency(),
+                        Split.whole(fact.amount()),
+                        "",
+                        parent.part(),
+                        fact.id()),
+                nowMs);
+        return 0;
+    }
+}

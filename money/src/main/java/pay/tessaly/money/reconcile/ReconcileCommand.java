@@ -1,0 +1,49 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.OperationRef;
+
+/** Everything that can change a shard's {@link Reconciliation}. */
+public sealed interface ReconcileCommand extends Encodable {
+    /**
+     * What the leader has found since its last such command. Findings commit together with the progress that leaves
+     * them behind, so each is booked once. Only the leader proposes it, so it is never resent.
+     */
+    record Advance(long matched, Sums matchedSums, List<Difference> found, byte[] progress)
+            implements ReconcileCommand {}
+
+    /** A chargeback or a returned payout, from a callback or from the feed. */
+    record TakeBack(Movement fact, OperationRef parent) implements ReconcileCommand {}
+
+    record Resolve(int number, Break.Resolution how, String note) implements ReconcileCommand {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Advance(long matched, Sums matchedSums, List<Difference> found, byte[] progress) -> {
+                matchedSums.write(out.number(0).number(matched));
+                out.list(found, Difference::write).bytes(progress);
+            }
+            case TakeBack(Movement fact, OperationRef parent) -> {
+                fact.write(out.number(1));
+                parent.write(out);
+            }
+            case Resolve(int number, Break.Resolution how, String note) ->
+                out.number(2).number(number).choice(how).text(note);
+        }
+    }
+
+    static ReconcileCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Advance(in.number(), Sums.read(in), in.list(Difference::read), in.bytes());
+            case 1 -> new TakeBack(Movement.read(in), OperationRef.read(in));
+            case 2 -> new Resolve(in.count(), in.choice(Break.Resolution.ALL), in.text());
+            default -> throw MalformedException.unknown("reconciliation command", tag);
+        };
+    }
+}

@@ -1,0 +1,39 @@
+package pay.tessaly.server.annex;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.saga.Reply;
+
+/** A state machine that shares a shard's log, image and leader. Its commands and queries start with its own tag. */
+public interface Annex extends Encodable {
+    /** The tags are stored, and stay clear of those that the books use. */
+    int FIRST_TAG = 100;
+
+    int RECONCILIATION = FIRST_TAG;
+    int EVENTS = FIRST_TAG + 1;
+
+    /** Payments come first: a duty rests while commits take this long. */
+    long YIELD_AT_BACKLOG_MS = 100;
+
+    /** What an annex does while its replica leads. */
+    interface Duty {
+        Reply answer(Decoder query);
+
+        /** Called about ten times a second. */
+        void tick();
+
+        void end();
+    }
+
+    Reply apply(Decoder command, long nowMs);
+
+    void load(Decoder image);
+
+    Duty lead(Leader leader);
+
+    /** A command or query for the annex with this tag. */
+    static Encodable addressed(int tag, Encodable message) {
+        return out -> message.write(out.number(tag));
+    }
+}

@@ -1,0 +1,135 @@
+package pay.tessaly.server.events;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.access.Seal;
+import pay.tessaly.server.annex.Annex;
+import pay.tessaly.server.shard.Kinds;
+
+/**
+ * A shard's events on one replica. Its only command replaces its only state.
+ *
+ * @param positions for each webhook, how far it has acknowledged the archive
+ */
+public record EventAnnex(
+        Lane lane, Shard shard, Archive archive, Seal seal, Receiver.Factory receivers, Map<String, Long> positions)
+        implements Annex {
+    /** After a change of leader, at most about this much is sent again. */
+    private static final long COMMIT_MS = 1000;
+
+    public EventAnnex(Lane lane, Shard shard, Archive archive, Seal seal, Receiver.Factory receivers) {
+        this(lane, shard, archive, seal, receivers, new TreeMap<>());
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs) {
+        load(command);
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        writePositions(positions, out);
+    }
+
+    private static void writePositions(Map<String, Long> positions, Encoder out) {
+        out.list(positions.entrySet(), (each, to) -> to.text(each.getKey()).number(each.getValue()));
+    }
+
+    @Override
+    public void load(Decoder image) {
+        positions.clear();
+        for (int left = image.count(); left > 0; left--) {
+            positions.put(image.text(), image.number());
+        }
+    }
+
+    @Override
+    public Duty lead(Leader leader) {
+        return new Dispatch(this, leader);
+    }
+
+    /** Keeps one delivery going for each webhook in the settings. */
+    private static final class Dispatch implements Duty {
+        private final EventAnnex annex;
+        private final Leader leader;
+        private final Map<String, Delivery> deliveries = new TreeMap<>();
+        private Map<String, String> settings = Map.of();
+        private long commitDueMs = Long.MIN_VALUE;
+
+        Dispatch(EventAnnex annex, Leader leader) {
+            this.annex = annex;
+            this.leader = leader;
+        }
+
+        @Override
+        public void tick() {
+            follow(annex.lane.view().placement());
+            deliveries.values().forEach(Delivery::proceed);
+            long nowMs = annex.lane.loop().nowMs();
+            if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
+                commitDueMs = nowMs + COMMIT_MS;
+                Map<String, Long> reached = new TreeMap<>();
+                deliveries.forEach((name, delivery) -> reached.put(name, delivery.deliveredUpTo()));
+                if (!reached.equals(annex.positions)) {
+                    leader.propose(Annex.addressed(EVENTS, out -> writePositions(reached, out)));
+                }
+            }
+        }
+
+        private void follow(Placement placement) {
+            if (placement.settings() == settings) {
+                return;
+            }
+            settings = placement.settings();
+            List<Webhook> wanted = Webhook.allIn(placement);
+            for (Delivery delivery : List.copyOf(deliveries.values())) {
+                if (!wanted.contains(delivery.webhook())) {
+                    deliveries.remove(delivery.webhook().name());
+                    delivery.end();
+                }
+            }
+            int index = Kinds.shards(placement).indexOf(placement.shard(annex.shard.id()));
+            for (Webhook webhook : wanted) {
+                deliveries.computeIfAbsent(
+                        webhook.name(),
+                        name -> new Delivery(
+                                webhook,
+                                annex.positions.getOrDefault(
+                                        name, webhook.starts().get(index)),
+                                annex,
+                                leader));
+            }
+        }
+
+        @Override
+        public Reply answer(Decoder query) {
+            return switch (EventQuery.read(query)) {
+                case EventQuery.From(long position, int limit) -> {
+                    EventPage page = EventPage.scan(annex.archive, position, limit);
+                    yield page == null ? Verdict.BAD_CURSOR : Reply.of(page);
+                }
+                case EventQuery.End() -> Reply.of(out -> out.number(annex.archive.end()));
+                case EventQuery.Deliveries() ->
+                    Reply.of(out -> out.list(
+                            deliveries.values(),
+                            (delivery, to) -> delivery.status().write(to)));
+            };
+        }
+
+        @Override
+        public void end() {
+            deliveries.values().forEach(Delivery::end);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package pay.tessaly.server.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.gateway.Settlements;
+import pay.tessaly.server.shard.Kinds;
+
+/**
+ * Reads one gateway's feed for all shards. It is only a cache that reads ahead of whoever asks: each shard keeps its
+ * own position, so a slow shard holds up no other, and a new reader needs to know nothing.
+ */
+final class FeedReader {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+    private static final int PAGE_ROWS = 10_000;
+
+    /** About 1 MB each. */
+    private static final int MAX_PAGES = 128;
+
+    private static final long UNUSED_PAGE_MS = 15_000;
+
+    private static final int MAX_PAGES_AHEAD = 24;
+    private static final int MAX_SLICE_BYTES = 512 << 10;
+
+    /** Parsed in one turn of the lane, which takes about a millisecond. */
+    private static final int ROWS_PER_TURN = 2000;
+
+    private static final long POLL_MS = 1000;
+    private static final long MAX_PAUSE_MS = 8000;
+    private static final long IDENTIFY_MS = 5000;
+
+    /** Consecutive rows, by the id of the shard that they concern. */
+    private record Chunk(long lastSeq, Map<Integer, Encoder> byShard) {}
+
+    /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
+    private static final class Page {
+        final long fullSeq;
+        final List<Chunk> chunks = new ArrayList<>();
+        long lastSeq;
+        long dueMs = Long.MIN_VALUE;
+        long askedMs;
+        long usedMs;
+        boolean read;
+
+        Page(long number) {
+            lastSeq = number * PAGE_ROWS;
+            fullSeq = lastSeq + PAGE_ROWS;
+        }
+    }
+
+    private final Lane lane;
+    private final Settlements settlements;
+    private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
+    private @Nullable String feed;
+    private long identifiedMs;
+    private long identifyDueMs = Long.MIN_VALUE;
+    private int pagesAhead = 1;
+    private int failures;
+    private String problem = "";
+
+    FeedReader(Lane lane, Settlements settlements) {
+        this.lane = lane;
+        this.settlements = settlements;
+    }
+
+    /** Gives what it has at once, and starts to read what the shard will ask for next. */
+    FeedSlice slice(int shard, long afterSeq) {
+        long nowMs = lane.loop().nowMs();
+        identify(nowMs);
+        if (feed == null || feed.isEmpty()) {
+            return new FeedSlice(
+                    "", afterSeq, new byte[0], feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
+        }
+        Encoder rows = new Encoder();
+        long seq = afterSeq;
+        Page page;
+        do {
+            page = page(seq / PAGE_ROWS);
+            for (Chunk chunk : page.chunks) {
+                Encoder own = chunk.byShard.get(shard);
+                if (chunk.lastSeq > seq && own != null) {
+                    rows.raw(own);
+                }
+            }
+            seq = Math.max(seq, page.lastSeq);
+        } while (seq == page.fullSeq && rows.size() < MAX_SLICE_BYTES);
+        for (int ahead = 0; ahead < pagesAhead; ahead++) {
+            fill(page(seq / PAGE_ROWS + ahead), nowMs);
+        }
+        boolean atEnd = page.read && page.lastSeq < page.fullSeq;
+        return new FeedSlice(feed, seq, rows.toBytes(), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
+    }
+
+    /** A gateway that starts its feed anew, as the simulator does, counts from 1 again. Its first row tells. */
+    private void identify(long nowMs) {
+        if (nowMs < identifyDueMs) {
+            return;
+        }
+        identifyDueMs = Long.MAX_VALUE;
+        Consumer<String> failed = why -> identifyDueMs = onFailure(why);
+        settlements.read(
+                0,
+                1,
+                rows -> parse(failed, () -> {
+                    String first = rows.hasNext() ? rows.next().movement().id() : "";
+                    if (!first.equals(feed)) {
+                        pages.clear();
+                    }
+                    feed = first;
+                    identifiedMs = nowMs;
+                    identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
+                    if (first.isEmpty()) {
+                        onSuccess();
+                    }
+                }),
+                failed);
+    }
+
+    private Page page(long number) {
+        Page page = pages.getAndMoveToLast(number);
+        if (page == null) {
+            page = new Page(number);
+            pages.put(number, page);
+        }
+        page.usedMs = lane.loop().nowMs();
+        while (pages.size() > MAX_PAGES || pages.get(pages.firstLongKey()).usedMs < page.usedMs - UNUSED_PAGE_MS) {
+            pages.removeFirst();
+        }
+        return page;
+    }
+
+    private void fill(Page page, long nowMs) {
+        if (page.lastSeq < page.fullSeq && nowMs >= page.dueMs) {
+            page.dueMs = Long.MAX_VALUE;
+            settlements.read(
+                    page.lastSeq,
+                    (int) (page.fullSeq - page.lastSeq),
+                    rows -> new Sorting(page, nowMs, rows).run(),
+                    why -> page.dueMs = onFailure(why));
+        }
+    }
+
+    /** Sorts one answer's rows by shard, over several turns of the lane. */
+    private final class Sorting implements Runnable {
+        private final Page page;
+        private final long askedMs;
+        private final Iterator<Settlements.Row> rows;
+        private final Map<Integer, Encoder> byShard = new HashMap<>();
+        private final Encoder scratch = new Encoder();
+        private long lastSeq;
+
+        Sorting(Page page, long askedMs, Iterator<Settlements.Row> rows) {
+            this.page = page;
+            this.askedMs = askedMs;
+            this.rows = rows;
+            lastSeq = page.lastSeq;
+        }
+
+        @Override
+        public void run() {
+            parse(why -> page.dueMs = onFailure(why), this::sortSome);
+        }
+
+        private void sortSome() {
+            Placement placement = lane.view().placement();
+            References references = new References(placement.clusterName());
+            for (int left = ROWS_PER_TURN; lastSeq < page.fullSeq && rows.hasNext(); left--) {
+                if (left == 0) {
+                    lane.loop().schedule(1, this);
+                    return;
+                }
+                Settlements.Row row = rows.next();
+                OperationRef ref = references.parse(row.reference());
+                Shard shard = ref == null
+                        ? placement.owner(Kinds.CHECKOUT, row.movement().id())
+                        : placement.owner(Kinds.of(ref), ref.owner());
+                WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+                lastSeq = row.seq();
+            }
+            finish();
+        }
+
+        /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
+        private void finish() {
+            if (lastSeq == page.fullSeq) {
+                pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
+            } else if (lastSeq % PAGE_ROWS == 0) {
+                pagesAhead = Math.max(1, pagesAhead - 1);
+            }
+            if (lastSeq > page.lastSeq) {
+                page.chunks.add(new Chunk(lastSeq, byShard));
+            }
+            page.lastSeq = lastSeq;
+            page.read = true;
+            page.askedMs = askedMs;
+            page.dueMs = askedMs + POLL_MS;
+            onSuccess();
+        }
+    }
+
+    private static void parse(Consumer<String> failed, Runnable parsing) {
+        try {
+            parsing.run();
+        } catch (MalformedException wrong) {
+            failed.accept(requireNonNull(wrong.getMessage()));
+        }
+    }
+
+    private void onSuccess() {
+        failures = 0;
+        problem = "";
+    }
+
+    /** Returns when to try again. */
+    private long onFailure(String why) {
+        long pauseMs = POLL_MS << Math.min(failures++, Byte.SIZE);
+        if (pauseMs == MAX_PAUSE_MS) {
+            LOG.warn("the gateway's settlement feed can't be read, so reconciliation waits: {}", why);
+        }
+        problem = why;
+        return lane.loop().nowMs() + Math.min(pauseMs, MAX_PAUSE_MS);
+    }
+}

@@ -1,0 +1,37 @@
+package pay.tessaly.server.reconcile;
+
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.server.api.Route;
+import pay.tessaly.server.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** Lists the chargebacks and returned payouts that are booked. */
+public final class LateFactRoute {
+    public static final Route ROUTE = new Route(
+            "GET",
+            "/v1/late-facts",
+            Route.Access.READ,
+            new Listing<>(
+                    "late_facts",
+                    "f",
+                    ReconcileQuery.ListLateFacts::new,
+                    LateFact::read,
+                    LateFact::id,
+                    LateFactRoute::view)::answer);
+
+    private LateFactRoute() {}
+
+    public static void view(LateFact fact, JsonGenerator json) {
+        Movement movement = fact.booked().movement();
+        json.writeStringProperty("id", fact.id())
+                .writeStringProperty("type", Json.name(movement.type()))
+                .writeStringProperty("gateway_operation", movement.id())
+                .writeStringProperty("parent", movement.parent());
+        Json.optional(json, "checkout", fact.booked().checkout());
+        json.writeStringProperty("seller", fact.booked().seller())
+                .writeStringProperty("currency", movement.currency())
+                .writeNumberProperty("amount", movement.amount())
+                .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));
+    }
+}

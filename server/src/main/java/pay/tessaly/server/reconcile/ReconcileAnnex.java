@@ -1,0 +1,47 @@
+package pay.tessaly.server.reconcile;
+
+import java.util.List;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.server.annex.Annex;
+import pay.tessaly.server.gateway.Settlements;
+
+/**
+ * Reconciliation on one replica of a shard.
+ *
+ * @param feeds one for each gateway
+ */
+public record ReconcileAnnex(Lane lane, Shard shard, Archive archive, Reconciliation state, List<Settlements> feeds)
+        implements Annex {
+    public static Encodable addressed(ReconcileCommand command) {
+        return Annex.addressed(RECONCILIATION, command);
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs) {
+        return state.apply(ReconcileCommand.read(command), nowMs);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        state.write(out);
+    }
+
+    @Override
+    public void load(Decoder image) {
+        state.load(image);
+    }
+
+    @Override
+    public Duty lead(Leader leader) {
+        return new Reconciler(this, leader);
+    }
+}

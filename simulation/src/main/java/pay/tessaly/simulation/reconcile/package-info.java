@@ -1,0 +1,2 @@
+/** Planted breaks, late facts and events, under every kind of fault. */
+package pay.tessaly.simulation.reconcile;
