@@ -13,6 +13,9 @@ import pay.tessaly.money.saga.Saga;
 
 /** A checkout shard's records. Its late facts are chargebacks. */
 public record CheckoutBooks(Orchestrator shard) implements Books {
+    /** Held checkouts move no money, but looking through many would stall the shard. */
+    private static final int MAX_CHECKOUTS_LOOKED_AT = 5000;
+
     @Override
     public void post(Entry entry, long nowMs) {
         shard.post(entry);
@@ -30,7 +33,9 @@ public record CheckoutBooks(Orchestrator shard) implements Books {
 
     @Override
     public boolean isBusy() {
-        return shard.outbox().size() > 0 || Books.hasOpenCall(shard);
+        return shard.outbox().size() > 0
+                || shard.openCheckoutCount() > MAX_CHECKOUTS_LOOKED_AT
+                || Books.hasOpenCall(shard);
     }
 
     @Override

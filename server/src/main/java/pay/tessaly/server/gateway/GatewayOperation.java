@@ -76,7 +76,11 @@ public record GatewayOperation(
         return type.equals("chargeback") || type.equals("payout_return");
     }
 
+    /** What it shows of the operation that has its reference. A late fact proves that its parent succeeded. */
     public Sighting sighting() {
+        if (isLateFact()) {
+            return new Sighting.Decided(true, checkedId(parent));
+        }
         return switch (status) {
             case "succeeded" -> new Sighting.Decided(true, id);
             case "declined" -> new Sighting.Decided(false, id);
