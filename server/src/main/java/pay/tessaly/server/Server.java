@@ -60,14 +60,22 @@ public final class Server {
     private final Api api;
 
     /** @param endpoints gives each lane its own clients for the gateway's addresses */
-    public Server(ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, Receiver.Factory receivers) {
+    public Server(
+            ServerConfig config,
+            Host host,
+            IntFunction<List<HttpGateway.Endpoint>> endpoints,
+            Receiver.Factory receivers) {
         this(config, host, endpoints, receivers, List.of());
     }
 
     /** @param sandbox the routes that only the nodes of {@code tpay up} have */
     public Server(
-            ServerConfig config, Host host, IntFunction<List<HttpGateway.Endpoint>> endpoints, Receiver.Factory receivers, List<Route> sandbox) {
-this.receivers = receivers;
+            ServerConfig config,
+            Host host,
+            IntFunction<List<HttpGateway.Endpoint>> endpoints,
+            Receiver.Factory receivers,
+            List<Route> sandbox) {
+        this.receivers = receivers;
         this.config = config;
         this.endpoints = endpoints;
         meters = new NodeMeters(host);
