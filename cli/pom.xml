@@ -52,6 +52,12 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>3.0.9</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -81,6 +87,30 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <!-- For OpenApiIT. The generator's jar also holds the Jackson that its clients need. -->
+          <execution>
+            <id>generator</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.openapitools</groupId>
+                  <artifactId>openapi-generator-cli</artifactId>
+                  <version>7.27.0</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>jakarta.annotation</groupId>
+                  <artifactId>jakarta.annotation-api</artifactId>
+                  <version>3.0.0</version>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/generator</outputDirectory>
+              <stripVersion>true</stripVersion>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -88,6 +118,7 @@
         <configuration>
           <systemPropertyVariables>
             <tpay.launcher>${maven.multiModuleProjectDirectory}/tpay</tpay.launcher>
+            <openapi.generator>${project.build.directory}/generator</openapi.generator>
           </systemPropertyVariables>
           <environmentVariables>
             <TPAY_LIB>${project.build.directory}/lib</TPAY_LIB>

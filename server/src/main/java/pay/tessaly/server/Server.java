@@ -45,6 +45,7 @@ import pay.tessaly.server.reconcile.BreakRoutes;
 import pay.tessaly.server.reconcile.LateFactRoute;
 import pay.tessaly.server.reconcile.ReconcileAnnex;
 import pay.tessaly.server.reconcile.StatusRoute;
+import pay.tessaly.server.openapi.OpenApi;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.verify.VerifyRoute;
 
@@ -104,6 +105,7 @@ public final class Server {
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);
         routes.addAll(new WebhookRoutes(config.seal()).routes());
+        routes.add(OpenApi.route(routes));
         api = new Api(node, config.adminKey(), routes);
     }
 

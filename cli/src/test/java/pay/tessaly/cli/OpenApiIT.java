@@ -1,0 +1,170 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.networknt.schema.InputFormat;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.server.openapi.OpenApi;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Holds the document that a running node serves against that node's answers, and against a public generator. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class OpenApiIT {
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private static final Path GENERATOR = Path.of(System.getProperty("openapi.generator"));
+    private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+
+    private Path folder;
+    private Tpay up;
+    private String url;
+    private String key;
+    private AdminClient node;
+    private JsonNode document;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException, InterruptedException {
+        folder = temporary;
+        up = Tpay.start(folder, "up");
+        url = up.await("Nodes: +(\\S+)\\s");
+        key = up.await("Key: +(\\S+)\\s");
+        node = new AdminClient(URI.create(url), key);
+        document = new AdminClient(URI.create(url), "none").get("/openapi.json").json();
+    }
+
+    @AfterAll
+    void stop() {
+        up.close();
+    }
+
+    @Test
+    void aGeneratedClientTakesAPaymentRefundsItAndPaysOut() throws Exception {
+        Files.writeString(folder.resolve("openapi.json"), document.toString());
+        String jar = GENERATOR.resolve("openapi-generator-cli.jar").toString();
+        assertThat(java("-jar", jar, "validate", "-i", "openapi.json")).contains("No validation issues");
+        java(
+                "-jar",
+                jar,
+                "generate",
+                "--input-spec=openapi.json",
+                "--generator-name=java",
+                "--library=native",
+                "--output=sdk",
+                "--global-property=apis,models,supportingFiles,apiTests=false,modelTests=false,apiDocs=false,modelDocs=false",
+                "--additional-properties=invokerPackage=generated,apiPackage=generated.api,modelPackage=generated.model,"
+                        + "openApiNullable=false,useJakartaEe=true");
+        Path tour = Files.copy(
+                resource("GeneratedClientTour.java"), folder.resolve("sdk/src/main/java/GeneratedClientTour.java"));
+
+        assertThat(java("-cp", GENERATOR + "/*", tour.toString(), url)).contains("""
+                checkout completed
+                manual authorized
+                cancel compensated canceled
+                reuse 409
+                refund fee 50
+                payout paid
+                payable 449999999900
+                entries 3
+                nodes 3
+                """);
+    }
+
+    @Test
+    void everyCallTakesAndAnswersWhatTheDocumentSays() throws Exception {
+        Set<String> called = new HashSet<>();
+        SoftAssertions softly = new SoftAssertions();
+        for (String line : Files.readAllLines(resource("api-tour.txt"))) {
+            if (!line.isEmpty() && !line.startsWith("#")) {
+                called.add(check(line, softly));
+            }
+        }
+        softly.assertThat(called).as("the calls in api-tour.txt").containsAll(OpenApi.described());
+        softly.assertAll();
+    }
+
+    /** Returns the call's method and path, as the document has them. */
+    private String check(String line, SoftAssertions softly) throws InterruptedException {
+        String[] parts = line.split(" ", 4);
+        String method = parts[1];
+        URI target = URI.create(parts[2]);
+        String body = parts.length > 3 ? parts[3] : "";
+        String path = document.path("paths").propertyNames().stream()
+                .filter(template -> target.getPath().matches(template.replaceAll("\\{\\w+}", "[^/]+")))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("the document has no path for " + line));
+        JsonNode operation = document.path("paths").path(path).path(method.toLowerCase(Locale.ROOT));
+        if (target.getQuery() != null) {
+            softly.assertThat(Stream.of(target.getQuery().split("&")).map(pair -> pair.split("=")[0]))
+                    .as(line)
+                    .isSubsetOf(operation
+                            .path("parameters")
+                            .valueStream()
+                            .map(each -> resolve(each).path("name").asString())
+                            .toList());
+        }
+        if (!body.isEmpty()) {
+            softly.assertThat(faults(operation.path("requestBody"), "application/json", body))
+                    .as("the body of %s", line)
+                    .isEmpty();
+        }
+
+        Answer answer = node.send(method, parts[2], body);
+
+        String status = Integer.toString(answer.status());
+        softly.assertThat(status).as("%s: %s", line, answer.text()).matches(parts[0].replace('x', '.'));
+        JsonNode response = resolve(operation.path("responses").path(answer.status() < 300 ? status : "default"));
+        softly.assertThat(faults(response, answer.header("content-type").split(";")[0], answer.text()))
+                .as("the answer to %s: %s", line, answer.text())
+                .isEmpty();
+        return method + " " + path;
+    }
+
+    /** Stricter than the document: a field that it doesn't name is a fault too. */
+    private List<?> faults(JsonNode message, String mediaType, String text) {
+        if (message.isMissingNode()
+                || !(text.isEmpty() || message.path("content").has(mediaType))) {
+            return List.of("the document has no such message of type " + mediaType);
+        }
+        if (!(message.path("content").path(mediaType).path("schema") instanceof ObjectNode schema)) {
+            return List.of();
+        }
+        ObjectNode root = schema.deepCopy();
+        root.withObject("/components")
+                .set("schemas", document.at("/components/schemas").deepCopy());
+        root.findParents("properties").forEach(object -> object.asObject().put("additionalProperties", false));
+        return SCHEMAS.getSchema(root).validate(text, InputFormat.JSON);
+    }
+
+    private JsonNode resolve(JsonNode part) {
+        return part.has("$ref") ? document.at(part.path("$ref").asString().substring(1)) : part;
+    }
+
+    private String java(String... arguments) throws IOException, InterruptedException {
+        Map<String, String> environment = Map.of("TPAY_KEY", key, "JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+        return Tpay.startProgram(JAVA, folder, environment, arguments).expectExit(0);
+    }
+
+    private static Path resource(String name) throws Exception {
+        return Path.of(OpenApiIT.class.getResource(name).toURI());
+    }
+}

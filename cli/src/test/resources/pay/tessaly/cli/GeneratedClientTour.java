@@ -1,0 +1,51 @@
+import generated.ApiClient;
+import generated.ApiException;
+import generated.api.LedgerApi;
+import generated.api.OperationsApi;
+import generated.api.PaymentsApi;
+import generated.model.Capture;
+import generated.model.Checkout;
+import generated.model.Money;
+import generated.model.Order;
+import generated.model.OrderLeg;
+import generated.model.RefundRequest;
+import java.math.BigDecimal;
+
+/** Run by OpenApiIT beside the sources that openapi-generator wrote. It prints what it sees. */
+public final class GeneratedClientTour {
+    private static final BigDecimal WAIT = BigDecimal.valueOf(60);
+    private static final long AMOUNT = 900_000_000_000L;
+
+    public static void main(String[] arguments) throws ApiException {
+        ApiClient client = new ApiClient();
+        client.updateBaseUri(arguments[0]);
+        client.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + System.getenv("TPAY_KEY")));
+        PaymentsApi payments = new PaymentsApi(client);
+        LedgerApi ledger = new LedgerApi(client);
+
+        Order order = new Order()
+                .shopper("u-1")
+                .currency("gbp")
+                .paymentMethod("tok_visa")
+                .addLegsItem(new OrderLeg().seller("gen").amount(AMOUNT).fee(100L));
+        System.out.println("checkout " + payments.createCheckout("gen-1", order, WAIT, null).getStatus());
+
+        order.capture(Capture.MANUAL);
+        System.out.println("manual " + payments.createCheckout("gen-2", order, WAIT, "authorized").getStatus());
+        Checkout canceled = payments.cancelCheckout("gen-2", WAIT);
+        System.out.println("cancel " + canceled.getStatus() + " " + canceled.getReason());
+        try {
+            payments.createCheckout("gen-1", order, null, null);
+        } catch (ApiException reused) {
+            System.out.println("reuse " + reused.getCode());
+        }
+
+        RefundRequest half = new RefundRequest().seller("gen").amount(AMOUNT / 2);
+        System.out.println("refund fee " + payments.createRefund("gen-1", "r", half, WAIT).getFee());
+        Money money = new Money().currency("GBP").amount(50L);
+        System.out.println("payout " + payments.createPayout("gen", "p", money, WAIT).getStatus());
+        System.out.println("payable " + ledger.getAccount("seller:gen:payable", "GBP").getBalance());
+        System.out.println("entries " + ledger.getCheckoutEntries("gen-1").getEntries().size());
+        System.out.println("nodes " + new OperationsApi(client).getCluster().getNodes().size());
+    }
+}

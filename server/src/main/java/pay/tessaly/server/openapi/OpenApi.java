@@ -1,0 +1,129 @@
+package pay.tessaly.server.openapi;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.server.access.Scope;
+import pay.tessaly.server.api.Route;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * Makes the OpenAPI document. Paths, their parameters and who may call them come from the routes themselves, and the
+ * rest from the YAML files of this package, whose form {@code document.yaml} explains.
+ */
+public final class OpenApi {
+    private static final List<String> AREAS = List.of("payments", "ledger", "payout-runs", "operations");
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
+    private static final YAMLMapper YAML = YAMLMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
+    private static final ObjectNode FRAME = read("document");
+    private static final ObjectNode CALLS = YAML.createObjectNode();
+
+    static {
+        for (String area : AREAS) {
+            ObjectNode file = read(area);
+            file.path("calls").forEach(call -> call.asObject().putArray("tags").add(area));
+            CALLS.setAll(file.path("calls").asObject());
+            FRAME.withObject("/components/schemas").setAll(file.path("schemas").asObject());
+        }
+    }
+
+    private OpenApi() {}
+
+    /** Serves the document for these routes and itself. It is made now, since that takes too long for a lane. */
+    public static Route route(List<Route> others) {
+        Route self = new Route("GET", "/openapi.json", Route.Access.OPEN, _ -> {});
+        ObjectNode document = document(Stream.concat(others.stream(), Stream.of(self)));
+        Response response = new Response(
+                200,
+                Headers.of("content-type", "application/json"),
+                document.toString().getBytes(UTF_8));
+        return new Route(self.method(), self.path(), self.access(), exchange -> exchange.respond(response));
+    }
+
+    /** Each call that the files describe, as its method and path. */
+    public static List<String> described() {
+        return List.copyOf(CALLS.propertyNames());
+    }
+
+    private static ObjectNode document(Stream<Route> routes) {
+        ObjectNode document = FRAME.deepCopy();
+        routes.forEach(route -> {
+            if (CALLS.get(route.method() + ' ' + route.path()) instanceof ObjectNode call) {
+                document.withObjectProperty("paths")
+                        .withObjectProperty(route.path())
+                        .set(route.method().toLowerCase(Locale.ROOT), operation(route, call.deepCopy()));
+            }
+        });
+        for (JsonNode reference : document.findParents("$ref")) {
+            String name = reference.path("$ref").asString();
+            reference.asObject().put("$ref", name.startsWith("#") ? name : "#/components/schemas/" + name);
+        }
+        return document;
+    }
+
+    private static ObjectNode operation(Route route, ObjectNode call) {
+        ArrayNode parameters = call.withArrayProperty("parameters");
+        PLACEHOLDER.matcher(route.path()).results().forEach(placeholder -> {
+            ObjectNode parameter = parameters.addObject().put("name", placeholder.group(1));
+            JsonNode schema = call.path("path").path(placeholder.group(1));
+            parameter.put("in", "path").put("required", true).set("schema", schema.isObject() ? schema : named("Id"));
+        });
+        call.path("query")
+                .forEach(name -> parameters.addObject().put("$ref", "#/components/parameters/" + name.asString()));
+        if (call.has("body")) {
+            content(call.putObject("requestBody").put("required", true), call.path("body"));
+        }
+        ObjectNode responses = call.putObject("responses");
+        call.path("answers")
+                .forEachEntry((status, answer) -> content(
+                        responses.putObject(status).put("description", status.equals("202") ? "Not final yet" : "Done"),
+                        answer));
+        responses.putObject("default").put("$ref", "#/components/responses/Problem");
+        if (route.access() == Route.Access.OPEN || route.access() == Route.Access.GATEWAY) {
+            call.putArray("security");
+        } else {
+            String scopes = Stream.of(Scope.values())
+                    .filter(scope -> scope.allows(route))
+                    .map(Scope::label)
+                    .collect(Collectors.joining(", "));
+            call.put("description", (call.path("description").asString("") + " Scopes: " + scopes + ".").strip());
+        }
+        return call.remove(List.of("path", "query", "body", "answers"));
+    }
+
+    /** @param types a schema's name or a media type, or a list of them */
+    private static void content(ObjectNode message, JsonNode types) {
+        for (JsonNode each : types.isArray() ? types : List.of(types)) {
+            String type = each.asString();
+            ObjectNode content = message.withObjectProperty("content");
+            if (type.contains("/")) {
+                content.putObject(type);
+            } else {
+                content.putObject("application/json").set("schema", named(type));
+            }
+        }
+    }
+
+    private static ObjectNode named(String schema) {
+        return YAML.createObjectNode().put("$ref", schema);
+    }
+
+    private static ObjectNode read(String name) {
+        return YAML.readTree(Objects.requireNonNull(OpenApi.class.getResourceAsStream(name + ".yaml")))
+                .asObject();
+    }
+}

@@ -1,0 +1,73 @@
+# The frame of /openapi.json. Each other file here is a tag, with JSON `schemas` and with `calls` by method and path.
+# A call is an OpenAPI operation with four short forms:
+#   query:   names from components.parameters below
+#   path:    the schema of each path parameter that isn't an Id
+#   body:    a schema's name
+#   answers: for each status, a schema's name or a media type, or a list of them
+# A $ref to a schema needs only its name.
+openapi: 3.1.0
+info:
+  title: Tessaly Pay
+  version: "1"
+  description: >-
+    Any node answers any request. The caller chooses each id, and the id is the idempotency key, for ever: the same
+    request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
+    means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields.
+servers:
+  - url: http://127.0.0.1:7101
+    description: The first node of `tpay up`
+security:
+  - key: []
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer}
+  responses:
+    Problem:
+      description: >-
+        400, 401, 403, 404, 409, 413 and 422 saved nothing. 429 and 503 saved nothing and never will: retry after
+        Retry-After. After 504, or no answer, a write may have been saved: send the same request again.
+      headers:
+        Retry-After: {description: Seconds., schema: {type: integer}}
+      content:
+        application/problem+json:
+          schema: {$ref: Problem}
+  parameters:
+    wait:
+      name: wait
+      in: query
+      description: Holds the answer for up to this many seconds, until the resource is final.
+      schema: {type: number, minimum: 0, maximum: 60}
+    until:
+      name: until
+      in: query
+      description: With `authorized`, the wait ends once the checkout has left `pending`.
+      schema: {type: string, enum: [final, authorized]}
+    currency: {name: currency, in: query, required: true, schema: {$ref: Currency}}
+    after: {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+  schemas:
+    Id: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$'}
+    Currency: {type: string, pattern: '^[A-Za-z]{3}$', description: 'ISO 4217, in any case. Answers have upper case.'}
+    Amount: {type: integer, format: int64, minimum: 1, maximum: 999999999999, description: Minor units.}
+    Part: {type: integer, format: int64, minimum: 0, maximum: 999999999999, description: Minor units.}
+    # A number, because generators give an integer at most 64 bits.
+    Total: {type: number, multipleOf: 1, description: 'Whole minor units, exact. It may pass 2^63.'}
+    Count: {type: integer, format: int64, minimum: 0}
+    Version: {type: integer, format: int64, description: It never decreases.}
+    Time: {type: string, format: date-time}
+    Reason: {type: string, minLength: 1, maxLength: 500, description: One line of text.}
+    KeyName: {type: string, description: The name of the API key that asked for it.}
+    Money:
+      type: object
+      required: [currency, amount]
+      properties:
+        currency: {$ref: Currency}
+        amount: {$ref: Amount}
+    Problem:
+      type: object
+      required: [status, code, detail, retriable]
+      properties:
+        status: {type: integer}
+        code: {type: string, examples: [id_reused, invalid_field, overloaded, outcome_unknown]}
+        detail: {type: string, description: Names the field or the cause.}
+        retriable: {type: boolean}

@@ -1,0 +1,220 @@
+calls:
+  GET /v1/accounts/{name}:
+    operationId: getAccount
+    summary: An account's totals, with every posting acknowledged before the call
+    path: {name: {type: string, examples: ['seller:s-17:payable', 'platform:fees']}}
+    query: [currency]
+    answers: {200: Account}
+  GET /v1/sellers/{seller}/balances:
+    operationId: getSellerBalances
+    summary: A seller's balances in every currency
+    answers: {200: SellerBalances}
+  GET /v1/sellers/{seller}/statement:
+    operationId: getStatement
+    summary: A seller's entries, with opening, running and closing balances
+    description: A page of CSV names the next in the header `next-cursor`.
+    query: [currency, after, limit]
+    parameters:
+      - {name: from, in: query, description: 'The first UTC day, or a time.', schema: {type: string}}
+      - {name: to, in: query, description: 'The last UTC day, or a time to stop before.', schema: {type: string}}
+      - {name: order, in: query, schema: {type: string, enum: [oldest, newest]}}
+      - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+    answers: {200: [Statement, text/csv]}
+  GET /v1/checkouts/{id}/entries:
+    operationId: getCheckoutEntries
+    summary: A checkout's entries, with those of its refunds
+    answers: {200: CheckoutEntries}
+  GET /v1/journal:
+    operationId: readJournal
+    summary: Every entry, exactly once, and each seller's in order
+    description: '`next` is valid at any node, and also when `more` is false.'
+    query: [after]
+    parameters:
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      - {name: parts, in: query, description: How many readers share the journal., schema: {type: integer, minimum: 1}}
+      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}
+    answers: {200: JournalPage}
+  GET /v1/trial-balance:
+    operationId: getTrialBalance
+    summary: The sums of all postings
+    parameters:
+      - {name: as_of, in: query, description: As of the end of this past UTC day., schema: {type: string, format: date}}
+    answers: {200: TrialBalance}
+  PUT /v1/sellers/{seller}/adjustments/{id}:
+    operationId: postAdjustment
+    summary: Post a correcting entry
+    body: Adjustment
+    answers: {200: Entry}
+  GET /v1/sellers/{seller}/adjustments/{id}:
+    operationId: getAdjustment
+    summary: Read an adjustment's entry
+    answers: {200: Entry}
+  PUT /v1/tax-remittances/{id}:
+    operationId: remitTax
+    summary: Release held tax
+    body: Money
+    answers: {200: Remittance}
+  GET /v1/tax-remittances/{id}:
+    operationId: getRemittance
+    summary: Read a tax remittance
+    answers: {200: Remittance}
+  GET /v1/tax-remittances:
+    operationId: listRemittances
+    summary: The tax remittances, newest first
+    query: [after, limit]
+    answers: {200: RemittancePage}
+  PUT /v1/verifications/{id}:
+    operationId: verifyLedger
+    summary: Recompute every ledger replica's hash chain and balances
+    description: The same request again tells how far it has got.
+    body: VerificationRequest
+    answers: {200: Verification, 202: Verification}
+
+schemas:
+  Account:
+    type: object
+    required: [account, debits, credits, balance]
+    description: The balance is credits less debits. Inside a trial balance, the currency is left out.
+    properties:
+      account: {type: string}
+      currency: {$ref: Currency}
+      debits: {$ref: Total}
+      credits: {$ref: Total}
+      balance: {$ref: Total}
+  SellerBalance:
+    type: object
+    required: [payable, in_transit]
+    properties:
+      currency: {$ref: Currency}
+      payable: {$ref: Total}
+      in_transit: {$ref: Total}
+  SellerBalances:
+    type: object
+    required: [seller, balances]
+    properties:
+      seller: {$ref: Id}
+      balances: {type: array, items: {$ref: SellerBalance}}
+  Entry:
+    type: object
+    required: [id, kind, currency, posted_at, postings]
+    description: Only a statement's entries have `payable_change` and `balance`.
+    properties:
+      id: {type: string}
+      kind: {type: string, examples: [sale, refund_paid, payout_reserved, adjustment]}
+      currency: {$ref: Currency}
+      posted_at: {$ref: Time}
+      seller: {$ref: Id}
+      checkout: {$ref: Id}
+      refund: {$ref: Id}
+      payout: {$ref: Id}
+      adjustment: {$ref: Id}
+      remittance: {$ref: Id}
+      reason: {$ref: Reason}
+      key: {$ref: KeyName}
+      gateway_operation: {type: string}
+      postings: {type: array, items: {$ref: Posting}}
+      payable_change: {$ref: Total}
+      balance: {$ref: SellerBalance}
+  Posting:
+    type: object
+    required: [account, debit, credit]
+    properties:
+      account: {type: string}
+      debit: {$ref: Part}
+      credit: {$ref: Part}
+  Statement:
+    type: object
+    required: [seller, currency, total_entries, opening, closing, entries, more]
+    properties:
+      seller: {$ref: Id}
+      currency: {$ref: Currency}
+      total_entries: {$ref: Count}
+      opening: {$ref: SellerBalance}
+      closing: {$ref: SellerBalance}
+      entries: {type: array, items: {$ref: Entry}}
+      more: {type: boolean}
+      next: {type: string}
+  CheckoutEntries:
+    type: object
+    required: [checkout, final, entries]
+    properties:
+      checkout: {$ref: Id}
+      final: {type: boolean}
+      entries: {type: array, items: {$ref: Entry}}
+  JournalPage:
+    type: object
+    required: [entries, next, more]
+    properties:
+      entries: {type: array, items: {$ref: Entry}}
+      next: {type: string}
+      more: {type: boolean}
+  TrialBalance:
+    type: object
+    required: [currencies]
+    properties:
+      currencies: {type: array, items: {$ref: CurrencyTotals}}
+  CurrencyTotals:
+    type: object
+    required: [currency, debits, credits, accounts]
+    properties:
+      currency: {$ref: Currency}
+      debits: {$ref: Total}
+      credits: {$ref: Total}
+      accounts: {type: array, items: {$ref: Account}}
+  Adjustment:
+    type: object
+    required: [debit, credit, currency, amount, reason]
+    properties:
+      debit: {type: string, examples: ['platform:fees']}
+      credit: {type: string, examples: ['seller:s-17:payable']}
+      currency: {$ref: Currency}
+      amount: {$ref: Amount}
+      reason: {$ref: Reason}
+  Remittance:
+    type: object
+    required: [id, status, currency, amount, key, created_at]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [posted, failed]}
+      reason: {type: string, enum: [exceeds_held]}
+      entry: {type: string}
+      currency: {$ref: Currency}
+      amount: {$ref: Amount}
+      key: {$ref: KeyName}
+      created_at: {$ref: Time}
+  RemittancePage:
+    type: object
+    required: [remittances, more]
+    properties:
+      remittances: {type: array, items: {$ref: Remittance}}
+      more: {type: boolean}
+      next: {type: string}
+  VerificationRequest:
+    type: object
+    properties:
+      heads: {type: array, minItems: 1, items: {$ref: ChainHead}, description: Earlier heads that the chains must extend.}
+  ChainHead:
+    type: object
+    required: [ledger_shard, entries, head]
+    properties:
+      ledger_shard: {type: integer}
+      entries: {$ref: Count}
+      head: {type: string, pattern: '^[0-9a-f]{64}$'}
+  Verification:
+    type: object
+    required: [id, status, shards]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [running, passed, failed]}
+      shards: {type: array, items: {$ref: ShardVerification}}
+  ShardVerification:
+    type: object
+    required: [ledger_shard, entries_read, replicas_checked, faults]
+    properties:
+      ledger_shard: {type: integer}
+      entries_read: {$ref: Count}
+      replicas_checked: {type: integer}
+      accounts: {$ref: Count}
+      entries: {$ref: Count}
+      head: {type: string}
+      faults: {type: array, items: {type: string}}

@@ -1,0 +1,211 @@
+calls:
+  GET /healthz:
+    operationId: getHealth
+    summary: 200 while the process runs
+    answers: {200: Health}
+  GET /readyz:
+    operationId: getReadiness
+    summary: 200 once the node has caught up and knows a live leader for every shard
+    answers: {200: Health}
+  GET /openapi.json:
+    operationId: getOpenApi
+    summary: This document
+    answers: {200: application/json}
+  GET /metrics:
+    operationId: getMetrics
+    summary: This node's metrics, for Prometheus
+    answers: {200: text/plain}
+  GET /v1/node:
+    operationId: getNode
+    summary: This node's replicas and gateway calls
+    answers: {200: Node}
+  POST /v1/cluster/init:
+    operationId: initCluster
+    summary: Found the cluster
+    description: It answers 503 until the cluster serves, so repeat it. On a cluster that exists it changes nothing.
+    body: Founding
+    answers: {200: Founded}
+  GET /v1/cluster:
+    operationId: getCluster
+    summary: The nodes, and where each shard is
+    answers: {200: Cluster}
+  PUT /v1/cluster/nodes/{name}/drain:
+    operationId: drainNode
+    summary: Start moving every replica off a node
+    answers: {200: NodeChange}
+  DELETE /v1/cluster/nodes/{name}/drain:
+    operationId: undrainNode
+    summary: Give a drained or removed node its share again
+    answers: {200: NodeChange}
+  DELETE /v1/cluster/nodes/{name}:
+    operationId: removeNode
+    summary: Take a node out for good, alive or dead
+    answers: {200: NodeChange}
+  GET /v1/intake:
+    operationId: getIntake
+    summary: Which kinds of new work are accepted
+    answers: {200: Intake}
+  POST /v1/intake/{kind}/pause:
+    operationId: pauseIntake
+    summary: Refuse one kind of new work with a retriable 503
+    path: {kind: {$ref: IntakeKind}}
+    answers: {200: Intake}
+  POST /v1/intake/{kind}/resume:
+    operationId: resumeIntake
+    summary: Accept one kind of new work again
+    path: {kind: {$ref: IntakeKind}}
+    answers: {200: Intake}
+  POST /v1/keys:
+    operationId: createKey
+    summary: Make an API key
+    description: Only this answer has the key. If it is lost, revoke the name and choose another.
+    body: KeyRequest
+    answers: {200: Key}
+  GET /v1/keys:
+    operationId: listKeys
+    summary: The keys' names and scopes
+    answers: {200: Keys}
+  DELETE /v1/keys/{name}:
+    operationId: revokeKey
+    summary: Revoke a key, for good
+    answers: {200: Key}
+  PUT /v1/gateway/webhook-secret:
+    operationId: rotateWebhookSecret
+    summary: Accept the gateway's callbacks under a new secret
+    body: Rotation
+    answers: {200: Rotated}
+  POST /v1/gateway/events:
+    operationId: takeGatewayCallback
+    summary: For the card gateway's callbacks, signed as Standard Webhooks says
+    parameters:
+      - {name: webhook-id, in: header, required: true, schema: {type: string}}
+      - {name: webhook-timestamp, in: header, required: true, schema: {type: string}}
+      - {name: webhook-signature, in: header, required: true, schema: {type: string}}
+    body: GatewayCallback
+    answers: {204: []}
+
+schemas:
+  Health:
+    type: object
+    required: [status]
+    properties:
+      status: {type: string, enum: [running, ready]}
+  Node:
+    type: object
+    required: [name, open_gateway_calls, unknown_outcomes, replicas]
+    properties:
+      name: {$ref: Id}
+      open_gateway_calls: {$ref: Total}
+      unknown_outcomes: {$ref: Total}
+      replicas: {type: array, items: {$ref: Replica}}
+  Replica:
+    type: object
+    required: [shard, state, leading]
+    properties:
+      shard: {type: integer}
+      state: {$ref: ReplicaState}
+      leading: {type: boolean}
+  ReplicaState: {type: string, examples: [current, loading, down]}
+  Founding:
+    type: object
+    required: [nodes]
+    properties:
+      nodes: {type: integer, minimum: 3, description: How many nodes to wait for.}
+      checkout_shards: {type: integer, minimum: 1}
+      ledger_shards: {type: integer, minimum: 1}
+  Founded:
+    type: object
+    required: [created, cluster]
+    properties:
+      created: {type: boolean}
+      cluster: {type: string}
+  Cluster:
+    type: object
+    required: [cluster, version, nodes, shards]
+    properties:
+      cluster: {type: string}
+      version: {$ref: Version}
+      nodes: {type: array, items: {$ref: Member}}
+      shards: {type: array, items: {$ref: Shard}}
+  MemberState: {type: string, enum: [active, draining, removed]}
+  Member:
+    type: object
+    required: [name, address, zone, roles, cores, state, alive]
+    properties:
+      name: {$ref: Id}
+      address: {type: string}
+      zone: {type: string}
+      roles: {type: array, items: {type: string}}
+      cores: {type: integer}
+      state: {$ref: MemberState}
+      alive: {type: boolean}
+  Shard:
+    type: object
+    required: [id, kind, replicas, preferred_leader, replica_states]
+    properties:
+      id: {type: integer}
+      kind: {type: string}
+      replicas: {type: array, items: {type: string}}
+      replica_states: {type: array, items: {$ref: ReplicaState}}
+      leader: {$ref: Id}
+      preferred_leader: {$ref: Id}
+      move: {$ref: Move}
+  Move:
+    type: object
+    required: [from, to, state]
+    properties:
+      from: {$ref: Id}
+      to: {$ref: Id}
+      state: {$ref: ReplicaState}
+  NodeChange:
+    type: object
+    required: [name, state]
+    properties:
+      name: {$ref: Id}
+      state: {$ref: MemberState}
+  IntakeKind: {type: string, enum: [checkouts, refunds, payouts]}
+  IntakeState: {type: string, enum: [open, paused]}
+  Intake:
+    type: object
+    required: [checkouts, refunds, payouts]
+    properties:
+      checkouts: {$ref: IntakeState}
+      refunds: {$ref: IntakeState}
+      payouts: {$ref: IntakeState}
+  Scope: {type: string, enum: [checkout, finance, read-only, admin]}
+  KeyRequest:
+    type: object
+    required: [name, scope]
+    properties:
+      name: {$ref: Id}
+      scope: {$ref: Scope}
+  Key:
+    type: object
+    required: [name, revoked]
+    properties:
+      name: {$ref: Id}
+      key: {type: string}
+      scope: {$ref: Scope}
+      created_at: {$ref: Time}
+      revoked: {type: boolean}
+  Keys:
+    type: object
+    required: [keys]
+    properties:
+      keys: {type: array, items: {$ref: Key}}
+  Rotation:
+    type: object
+    required: [secret]
+    properties:
+      secret: {type: string, description: whsec_ and then its bytes in base64.}
+      overlap_s: {type: integer, minimum: 0, maximum: 2592000, default: 86400, description: How long the old one works.}
+  Rotated:
+    type: object
+    required: [previous_valid_until]
+    properties:
+      previous_valid_until: {$ref: Time}
+  GatewayCallback:
+    type: object
+    required: [operation]
+    properties:
+      operation: {type: object, description: "The gateway's operation, as its own answers show it."}

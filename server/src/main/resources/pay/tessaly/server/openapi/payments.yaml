@@ -1,0 +1,147 @@
+calls:
+  PUT /v1/checkouts/{id}:
+    operationId: createCheckout
+    summary: Charge a shopper for one or more sellers
+    query: [wait, until]
+    body: Order
+    answers: {200: Checkout, 202: Checkout}
+  GET /v1/checkouts/{id}:
+    operationId: getCheckout
+    summary: Read a checkout
+    query: [wait, until]
+    answers: {200: Checkout}
+  POST /v1/checkouts/{id}/capture:
+    operationId: captureCheckout
+    summary: Take the money that a manual checkout holds
+    description: It can be repeated. A first capture after compensation is decided gets 409.
+    query: [wait]
+    answers: {200: Checkout, 202: Checkout}
+  POST /v1/checkouts/{id}/cancel:
+    operationId: cancelCheckout
+    summary: Undo a checkout
+    description: It can be repeated. Once completion is decided it gets 409; refund the checkout instead.
+    query: [wait]
+    answers: {200: Checkout, 202: Checkout}
+  PUT /v1/checkouts/{checkout}/refunds/{id}:
+    operationId: createRefund
+    summary: Give back all or part of one seller's leg
+    description: Fee and tax go back pro rata. A refund that can't be made is saved as failed.
+    query: [wait]
+    body: RefundRequest
+    answers: {200: Refund, 202: Refund}
+  GET /v1/checkouts/{checkout}/refunds/{id}:
+    operationId: getRefund
+    summary: Read a refund
+    query: [wait]
+    answers: {200: Refund}
+  PUT /v1/sellers/{seller}/payouts/{id}:
+    operationId: createPayout
+    summary: Send a seller some of their payable balance
+    description: A payout that the balance doesn't cover is saved as failed.
+    query: [wait]
+    body: Money
+    answers: {200: Payout, 202: Payout}
+  GET /v1/sellers/{seller}/payouts/{id}:
+    operationId: getPayout
+    summary: Read a payout
+    query: [wait]
+    answers: {200: Payout}
+  GET /v1/sellers/{seller}/payouts:
+    operationId: listPayouts
+    summary: A seller's payouts, newest first
+    query: [after, limit]
+    answers: {200: PayoutPage}
+
+schemas:
+  Capture:
+    type: string
+    enum: [automatic, manual]
+    description: A manual checkout stays authorized until it is captured, and is voided after 7 days.
+  Order:
+    type: object
+    required: [shopper, currency, payment_method, legs]
+    properties:
+      shopper: {$ref: Id}
+      currency: {$ref: Currency}
+      payment_method: {type: string, minLength: 1, maxLength: 255, description: "The gateway's token, never a card number."}
+      legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: OrderLeg}}
+      timeout_s: {type: integer, minimum: 1, default: 900, description: It is undone if not captured by then.}
+      capture: {$ref: Capture}
+  OrderLeg:
+    type: object
+    description: One for each seller. The amount includes the tax, and the seller earns it less fee and tax.
+    required: [seller, amount]
+    properties:
+      seller: {$ref: Id}
+      amount: {$ref: Amount}
+      fee: {$ref: Part}
+      tax: {$ref: Part}
+  CheckoutStatus:
+    type: string
+    enum: [pending, authorized, completed, compensating, compensated]
+    description: Final are `completed` (captured and posted) and `compensated` (no money is held or taken).
+  Checkout:
+    type: object
+    required: [id, status, version, shopper, currency, payment_method, timeout_s, capture, legs, created_at]
+    properties:
+      id: {$ref: Id}
+      status: {$ref: CheckoutStatus}
+      version: {$ref: Version}
+      reason: {type: string, enum: [authorization_declined, capture_declined, timed_out, canceled]}
+      shopper: {$ref: Id}
+      currency: {$ref: Currency}
+      payment_method: {type: string}
+      timeout_s: {type: integer}
+      capture: {$ref: Capture}
+      legs: {type: array, items: {$ref: Leg}}
+      created_at: {$ref: Time}
+      finished_at: {$ref: Time}
+  Leg:
+    type: object
+    required: [seller, amount, fee, tax, status]
+    properties:
+      seller: {$ref: Id}
+      amount: {$ref: Amount}
+      fee: {$ref: Part}
+      tax: {$ref: Part}
+      status: {type: string, enum: [pending, captured, declined, canceled, reversed]}
+  RefundRequest:
+    type: object
+    required: [seller, amount]
+    properties:
+      seller: {$ref: Id}
+      amount: {$ref: Amount}
+  Refund:
+    type: object
+    required: [id, status, version, checkout, seller, currency, amount, fee, tax, created_at]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [pending, succeeded, failed]}
+      version: {$ref: Version}
+      reason: {type: string, enum: [checkout_not_completed, exceeds_captured, declined]}
+      checkout: {$ref: Id}
+      seller: {$ref: Id}
+      currency: {$ref: Currency}
+      amount: {$ref: Amount}
+      fee: {$ref: Part}
+      tax: {$ref: Part}
+      created_at: {$ref: Time}
+  Payout:
+    type: object
+    required: [id, status, version, seller, currency, amount, created_at]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [pending, paid, failed, returned]}
+      version: {$ref: Version}
+      reason: {type: string, enum: [insufficient_funds, declined, held]}
+      seller: {$ref: Id}
+      currency: {$ref: Currency}
+      amount: {$ref: Amount}
+      created_at: {$ref: Time}
+  PayoutPage:
+    type: object
+    required: [payouts, more]
+    properties:
+      payouts: {type: array, items: {$ref: Payout}}
+      more: {type: boolean}
+      next: {type: string}

@@ -1,0 +1,157 @@
+calls:
+  PUT /v1/payout-runs/{id}:
+    operationId: startPayoutRun
+    summary: Pay every seller whose balance is above a minimum
+    description: The id has at most 60 characters.
+    body: PayoutRunRequest
+    answers: {200: PayoutRun, 202: PayoutRun}
+  GET /v1/payout-runs/{id}:
+    operationId: getPayoutRun
+    summary: A run's progress or summary
+    answers: {200: PayoutRun}
+  POST /v1/payout-runs/{id}/cancel:
+    operationId: cancelPayoutRun
+    summary: Start no more of a run's payouts
+    answers: {200: PayoutRun, 202: PayoutRun}
+  GET /v1/payout-runs:
+    operationId: listPayoutRuns
+    summary: The runs, newest first
+    query: [after, limit]
+    answers: {200: PayoutRunPage}
+  PUT /v1/payout-schedules/{id}:
+    operationId: addPayoutSchedule
+    summary: Start a run at fixed intervals
+    description: The id has at most 40 characters.
+    body: PayoutScheduleRequest
+    answers: {200: PayoutSchedule}
+  GET /v1/payout-schedules/{id}:
+    operationId: getPayoutSchedule
+    summary: Read a schedule
+    answers: {200: PayoutSchedule}
+  DELETE /v1/payout-schedules/{id}:
+    operationId: stopPayoutSchedule
+    summary: Stop a schedule, for good
+    answers: {200: PayoutSchedule}
+  GET /v1/payout-schedules:
+    operationId: listPayoutSchedules
+    summary: The active schedules
+    answers: {200: PayoutSchedules}
+  PUT /v1/payout-holds/{id}:
+    operationId: placeGlobalHold
+    summary: Stop new payouts for all sellers
+    body: HoldRequest
+    answers: {200: Hold}
+  GET /v1/payout-holds/{id}:
+    operationId: getGlobalHold
+    summary: Read a hold on all sellers
+    answers: {200: Hold}
+  DELETE /v1/payout-holds/{id}:
+    operationId: releaseGlobalHold
+    summary: Release a hold on all sellers, for good
+    answers: {200: Hold}
+  GET /v1/payout-holds:
+    operationId: listGlobalHolds
+    summary: The active holds on all sellers
+    answers: {200: Holds}
+  PUT /v1/sellers/{seller}/payout-holds/{id}:
+    operationId: placeSellerHold
+    summary: Stop new payouts for one seller
+    body: HoldRequest
+    answers: {200: Hold}
+  GET /v1/sellers/{seller}/payout-holds/{id}:
+    operationId: getSellerHold
+    summary: Read a hold on one seller
+    answers: {200: Hold}
+  DELETE /v1/sellers/{seller}/payout-holds/{id}:
+    operationId: releaseSellerHold
+    summary: Release a hold on one seller, for good
+    answers: {200: Hold}
+  GET /v1/sellers/{seller}/payout-holds:
+    operationId: listSellerHolds
+    summary: The active holds on one seller
+    answers: {200: Holds}
+
+schemas:
+  PayoutRunRequest:
+    type: object
+    required: [currency]
+    properties:
+      currency: {$ref: Currency}
+      minimum: {$ref: Part}
+  PayoutRun:
+    type: object
+    required: [id, status, currency, minimum, payout_id, created_at]
+    description: A run that isn't final has its counts only when it is read by itself.
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [running, completed, canceling, canceled]}
+      currency: {$ref: Currency}
+      minimum: {$ref: Part}
+      schedule: {$ref: Id}
+      payout_id: {$ref: Id}
+      created_at: {$ref: Time}
+      finished_at: {$ref: Time}
+      on_hold: {type: boolean}
+      accounts: {$ref: Count}
+      examined: {$ref: Count}
+      pending: {$ref: Tally}
+      paid: {$ref: Tally}
+      declined: {$ref: Tally}
+      held: {$ref: Tally}
+      id_taken: {$ref: Tally}
+  Tally:
+    type: object
+    required: [count, amount]
+    properties:
+      count: {$ref: Count}
+      amount: {$ref: Total}
+  PayoutRunPage:
+    type: object
+    required: [runs, more]
+    properties:
+      runs: {type: array, items: {$ref: PayoutRun}}
+      more: {type: boolean}
+      next: {type: string}
+  PayoutScheduleRequest:
+    type: object
+    required: [currency, every_s]
+    properties:
+      currency: {$ref: Currency}
+      minimum: {$ref: Part}
+      every_s: {type: integer, minimum: 1, maximum: 31622400}
+      first_at: {type: string, description: A time or a UTC day. The default is one interval from now.}
+  PayoutSchedule:
+    type: object
+    required: [id, status, currency, minimum, every_s]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [active, stopped]}
+      currency: {$ref: Currency}
+      minimum: {$ref: Part}
+      every_s: {type: integer}
+      next_at: {$ref: Time}
+  PayoutSchedules:
+    type: object
+    required: [schedules]
+    properties:
+      schedules: {type: array, items: {$ref: PayoutSchedule}}
+  HoldRequest:
+    type: object
+    required: [reason]
+    properties:
+      reason: {$ref: Reason}
+  Hold:
+    type: object
+    required: [id, status, reason, key, created_at]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [active, released]}
+      seller: {$ref: Id}
+      reason: {$ref: Reason}
+      key: {$ref: KeyName}
+      created_at: {$ref: Time}
+  Holds:
+    type: object
+    required: [holds]
+    properties:
+      holds: {type: array, items: {$ref: Hold}}
