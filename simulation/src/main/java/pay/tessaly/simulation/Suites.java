@@ -1,12 +1,12 @@
 package pay.tessaly.simulation;
 
-import pay.tessaly.simulation.fault.DoubleLoss;
-import pay.tessaly.simulation.fault.Failover;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Ambush;
+import pay.tessaly.simulation.fault.DoubleLoss;
+import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
@@ -33,9 +33,14 @@ public final class Suites {
             new Listed(
                     new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
                     200),
-            new Listed(new Suite("failover", time -> Shape.small(time).withFaultyMs(6000), world -> payments(world, 150, new Failover(world))), 50),
-new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
-new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
+            new Listed(
+                    new Suite(
+                            "failover",
+                            time -> Shape.small(time).withFaultyMs(6000),
+                            world -> payments(world, 150, new Failover(world))),
+                    50),
+            new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
+            new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
     private Suites() {}
 
@@ -84,12 +89,14 @@ new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new 
 
     private static Shape lossShape(Timeline time) { return Shape.small(time).withNodes(3, 0).withFaultyMs(7000); }
 
-/** An accepted loss breaks the promises about earlier payments, so those are checked only when a disk comes back. */
-private static List<Scenario> doubleLoss(World world) {
-return world.time().chance(0.5) ? payments(world, 150, new DoubleLoss(world, false)) : List.of(new DoubleLoss(world, true));
-}
+    /** An accepted loss breaks the promises about earlier payments, so those are checked only when a disk comes back. */
+    private static List<Scenario> doubleLoss(World world) {
+        return world.time().chance(0.5)
+                ? payments(world, 150, new DoubleLoss(world, false))
+                : List.of(new DoubleLoss(world, true));
+    }
 
-/** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */
+    /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */
     private static Shape busyShape(Timeline time) {
         return Shape.small(time).withShards(1, 1).withLogSegmentBytes(50_000).withFaultyMs(30_000);
     }

@@ -85,6 +85,7 @@ public final class Consensus {
     private long leaderSeenMs;
     private boolean hadLeader;
     private long appendedMs;
+    private long followedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
 
     public Consensus(int slot, Loop loop, ShardLog log, Owner owner) {
@@ -95,6 +96,7 @@ public final class Consensus {
         this.owner = owner;
         startedMs = loop.nowMs();
         appendedMs = startedMs;
+        followedMs = startedMs;
         leaderSeenMs = startedMs + LEASE_MS;
         tasks = new Tasks(loop);
         LogAdapter store = new LogAdapter(log);
@@ -190,6 +192,10 @@ public final class Consensus {
 
     public void receive(int from, Decoder in) {
         RaftMessage message = Messages.read(Slot.ALL.get(from), in);
+        if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
+                && message.getTerm() >= log.term()) {
+            followedMs = loop.nowMs();
+        }
         switch (message) {
             case AppendEntriesRequest request -> {
                 leaderCommitIndex = request.getTerm() >= log.term() ? request.getCommitIndex() : leaderCommitIndex;
@@ -202,7 +208,14 @@ public final class Consensus {
             case VoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
-            case PreVoteResponse response when response.isGranted() -> handleIfMayElect(response, log.last());
+            // The library stands as soon as a higher term makes it forget its leader, whose lease it may just have
+            // renewed.
+            case PreVoteResponse response
+            when response.isGranted() -> {
+                if (loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS) {
+                    handleIfMayElect(response, log.last());
+                }
+            }
             // The library ignores a higher term here, and two replicas could then refuse each other for ever.
             case PreVoteResponse response
             when response.getTerm() > log.term() + 1 ->

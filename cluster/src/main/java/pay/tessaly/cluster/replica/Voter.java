@@ -49,7 +49,7 @@ final class Voter implements Consensus.Owner {
     private @Nullable Service service;
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
-    private long handBackAtMs;
+    private long handBackAtMs = Long.MIN_VALUE;
 
     Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
         this.lane = lane;

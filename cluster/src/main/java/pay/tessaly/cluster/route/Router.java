@@ -19,6 +19,10 @@ public final class Router {
     private static final long DEADLINE_MS = 4000;
 
     private static final long RESEND_MS = 1000;
+
+    /** For a slot that has just let a call time out. Its peers may name it as leader until they time out too. */
+    private static final long SILENT_RESEND_MS = 250;
+
     private static final long SWEEP_MS = 20;
 
     /** An election takes less. After this long without a leader, calls are refused at once. */
@@ -54,12 +58,15 @@ public final class Router {
         }
     }
 
+    private record Silence(int slot, long untilMs) {}
+
     private final int lane;
     private final Loop loop;
     private final Mail mail;
     private final View view;
     private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Integer, Long> leaderlessSinceMs = new HashMap<>();
+    private final Map<Integer, Silence> silences = new HashMap<>();
 
     /** Starts anywhere, so that an answer meant for this node's last run matches no call of this one. */
     private long nextId;
@@ -122,7 +129,9 @@ public final class Router {
         call.slot = slot;
         call.sends++;
         call.undecided++;
-        call.resendAtMs = loop.nowMs() + call.holdMs + RESEND_MS;
+        Silence silence = silences.isEmpty() ? null : silences.get(call.shard);
+        call.resendAtMs =
+                loop.nowMs() + call.holdMs + (silence != null && silence.slot == slot ? SILENT_RESEND_MS : RESEND_MS);
         mail.send(
                 view.placement().address(call.shard, slot),
                 call.type,
@@ -145,6 +154,9 @@ public final class Router {
         Answer answer = Answer.read(letter);
         switch (answer) {
             case Answer.Ok ok -> {
+                if (!silences.isEmpty()) {
+                    silences.remove(call.shard);
+                }
                 calls.remove(call.id);
                 call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
             }
@@ -179,6 +191,7 @@ public final class Router {
     private void sweep() {
         sweeping = false;
         long nowMs = loop.nowMs();
+        silences.values().removeIf(silence -> nowMs >= silence.untilMs);
         leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_SLOT);
         for (Call call : calls.values().toArray(new Call[0])) {
             if (nowMs >= call.deadlineMs) {
@@ -196,6 +209,7 @@ public final class Router {
         if (call.slot == Shard.NO_SLOT || call.slot != view.target(call.shard)) {
             route(call);
         } else if (nowMs >= call.resendAtMs) {
+            silences.putIfAbsent(call.shard, new Silence(call.slot, nowMs + RESEND_MS));
             view.guess(call.shard, (call.slot + 1) % Shard.SLOTS);
             route(call);
         }

@@ -76,7 +76,7 @@ final class History implements Archive {
     @Override
     public boolean scan(long from, Predicate<Item> visitor) {
         long position = from == 0 ? HistoryFile.START : from;
-        if (position < HistoryFile.START || position > end() || (position < end() && tryRead(position) == null)) {
+        if (position < HistoryFile.START || position > end()) {
             return false;
         }
         Decoder in = new Decoder(new byte[0]);
@@ -85,6 +85,9 @@ final class History implements Archive {
             if (item == null) {
                 in = bytesAt(position, HistoryFile.MAX_RECORD_BYTES);
                 item = HistoryFile.next(in, position);
+            }
+            if (item == null && isInsideRecord(position)) {
+                return false;
             }
             if (item == null) {
                 throw stored.corrupt(position);
@@ -95,6 +98,24 @@ final class History implements Archive {
             position = item.next();
         }
         return true;
+    }
+
+    /** Tells a client's wrong position, which must not cost this replica its data, from damage. */
+    private boolean isInsideRecord(long position) {
+        long writtenEnd = unwritten.getFirst().start;
+        if (position >= writtenEnd) {
+            return true;
+        }
+        int before = (int) Math.min(position - HistoryFile.START, HistoryFile.MAX_RECORD_BYTES);
+        byte[] around = stored.file.read(
+                position - before, before + (int) Math.min(writtenEnd - position, HistoryFile.MAX_RECORD_BYTES));
+        for (int start = Math.min(before, around.length) - 1; start >= 0; start--) {
+            Decoder in = new Decoder(around, start, around.length);
+            if (in.checked() != null && around.length - in.remaining() > before) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Decoder bytesAt(long position, int maxBytes) {

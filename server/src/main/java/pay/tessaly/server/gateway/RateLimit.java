@@ -53,6 +53,7 @@ final class RateLimit {
     void onThrottled(long nowMs) {
         throttledMs = nowMs;
         answersSinceThrottled = 0;
+        refilledMs = isOn() ? refilledMs : nowMs;
         if (++recentThrottles >= THROTTLES_TO_START || isOn()) {
             // A rate that grew while it wasn't being used says nothing, so it starts from what was really sent.
             rate = Math.max(

@@ -30,7 +30,8 @@ public final class DoubleLoss implements Scenario {
         this.accepted = accepted;
         time = world.time();
         survivor = world.anyMachine();
-        victims = world.machines().stream().filter(machine -> machine != survivor).toList();
+        victims =
+                world.machines().stream().filter(machine -> machine != survivor).toList();
         time.repeat(100, world::isFaulty, this::probe);
         time.afterMs(time.between(300, 1000), () -> {
             survivor.cutPower();
@@ -40,8 +41,15 @@ public final class DoubleLoss implements Scenario {
 
     private void probe() {
         boolean halted = !lostDisks.isEmpty();
-        world.client().call("PUT", nextProbe(), Probe.CHECKOUT, reply -> Violation.unless(
-                !halted || !world.isFaulty() || reply.isRetriable(), "a halted shard answered: %s", reply));
+        world.client()
+                .call(
+                        "PUT",
+                        nextProbe(),
+                        Probe.CHECKOUT,
+                        reply -> Violation.unless(
+                                !halted || !world.isFaulty() || reply.isRetriable(),
+                                "a halted shard answered: %s",
+                                reply));
     }
 
     private String nextProbe() {
@@ -60,9 +68,11 @@ public final class DoubleLoss implements Scenario {
     @Override
     public void heal() {
         for (Machine machine : world.machines()) {
-            Collection<ReplicaStatus> replicas = machine.node().view().replicas().values();
+            Collection<ReplicaStatus> replicas =
+                    machine.node().view().replicas().values();
             Violation.unless(
-                    !replicas.isEmpty() && replicas.stream().allMatch(replica -> replica.state() == ReplicaStatus.State.HALTED),
+                    !replicas.isEmpty()
+                            && replicas.stream().allMatch(replica -> replica.state() == ReplicaStatus.State.HALTED),
                     "not every replica has halted: %s",
                     world);
         }

@@ -59,7 +59,8 @@ public final class Failover implements Scenario {
         world.client().call(machine, "PUT", path, json, reply -> {
             waiting--;
             slowestMs = Math.max(slowestMs, time.nowMs() - struckMs);
-            Violation.unless(reply.isSuccess() && slowestMs <= LIMIT_MS, "%d ms after %s went: %s", slowestMs, victim, reply);
+            Violation.unless(
+                    reply.isSuccess() && slowestMs <= LIMIT_MS, "%d ms after %s went: %s", slowestMs, victim, reply);
         });
     }
 
@@ -74,7 +75,8 @@ public final class Failover implements Scenario {
     @Override
     public String unfinished() {
         for (Shard shard : world.placement().orElseThrow().shards()) {
-            Machine preferred = world.machine(shard.seats().get(shard.preferred()).node());
+            Machine preferred =
+                    world.machine(shard.seats().get(shard.preferred()).node());
             Inspection replica = preferred.node().inspect(shard.id());
             if (replica == null || !replica.leading()) {
                 return preferred + " doesn't lead shard " + shard.id();

@@ -1,7 +1,5 @@
 package pay.tessaly.simulation.fault;
 
-
-
 /** Request bodies for writes that only ask whether a shard works. */
 final class Probe {
     static final String CHECKOUT = """
