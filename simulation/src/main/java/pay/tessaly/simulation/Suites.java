@@ -87,7 +87,9 @@ public final class Suites {
         return Shape.small(time).withFaultyMs(time.between(15_000, 90_000));
     }
 
-    private static Shape lossShape(Timeline time) { return Shape.small(time).withNodes(3, 0).withFaultyMs(7000); }
+    private static Shape lossShape(Timeline time) {
+        return Shape.small(time).withNodes(3, 0).withFaultyMs(7000);
+    }
 
     /** An accepted loss breaks the promises about earlier payments, so those are checked only when a disk comes back. */
     private static List<Scenario> doubleLoss(World world) {
