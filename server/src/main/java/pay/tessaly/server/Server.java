@@ -41,11 +41,11 @@ import pay.tessaly.server.gateway.HttpSettlements;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Settlements;
 import pay.tessaly.server.metrics.NodeMeters;
+import pay.tessaly.server.openapi.OpenApi;
 import pay.tessaly.server.reconcile.BreakRoutes;
 import pay.tessaly.server.reconcile.LateFactRoute;
 import pay.tessaly.server.reconcile.ReconcileAnnex;
 import pay.tessaly.server.reconcile.StatusRoute;
-import pay.tessaly.server.openapi.OpenApi;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.verify.VerifyRoute;
 

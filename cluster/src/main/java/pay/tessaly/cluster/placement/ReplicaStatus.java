@@ -5,8 +5,16 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
-/** How one node's copy of a shard is doing. */
-public record ReplicaStatus(int shard, State state, int epoch, boolean leading) implements Encodable {
+/**
+ * How one node's copy of a shard is doing.
+ *
+ * @param ticket names a copy that has no seat, for {@link Shard.Move}
+ */
+public record ReplicaStatus(int shard, State state, int epoch, boolean leading, long ticket) implements Encodable {
+    public ReplicaStatus(int shard, State state, int epoch, boolean leading) {
+        this(shard, state, epoch, leading, 0);
+    }
+
     public enum State {
         LOADING,
         /** It may not vote or store anything until both peers have told it how far their logs go. */
@@ -26,10 +34,10 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading) 
 
     @Override
     public void write(Encoder out) {
-        out.number(shard).choice(state).number(epoch).flag(leading);
+        out.number(shard).choice(state).number(epoch).flag(leading).number(ticket);
     }
 
     public static ReplicaStatus read(Decoder in) {
-        return new ReplicaStatus(in.count(), in.choice(State.ALL), in.count(), in.flag());
+        return new ReplicaStatus(in.count(), in.choice(State.ALL), in.count(), in.flag(), in.number());
     }
 }

@@ -33,8 +33,10 @@ public record Shard(
     /**
      * First {@code to} copies the shard while {@code from} still has the seat. Then the seat is switched, and
      * {@code from} keeps its data until the move is cleared.
+     *
+     * @param ticket from the switch on, that of the copy which may inherit the seat; else 0
      */
-    public record Move(int slot, String from, String to) {}
+    public record Move(int slot, String from, String to, long ticket) {}
 
     public String node(int slot) {
         return seats.get(slot).node;
@@ -96,7 +98,7 @@ public record Shard(
                 .list(seats, (seat, to) -> to.text(seat.node).number(seat.epoch));
         out.number(preferred).flag(move != null);
         if (move != null) {
-            out.number(move.slot).text(move.from).text(move.to);
+            out.number(move.slot).text(move.from).text(move.to).number(move.ticket);
         }
     }
 
@@ -107,6 +109,6 @@ public record Shard(
                 in.count(),
                 in.list(from -> new Seat(from.text(), from.count())),
                 in.count(),
-                in.flag() ? new Move(in.count(), in.text(), in.text()) : null);
+                in.flag() ? new Move(in.count(), in.text(), in.text(), in.number()) : null);
     }
 }

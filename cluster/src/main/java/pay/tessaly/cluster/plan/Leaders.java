@@ -51,6 +51,10 @@ final class Leaders {
             shard.succession().stream()
                     .filter(slot -> isFit(shard, slot))
                     .min(Comparator.comparingDouble(slot -> tally.costOfOneMore(at(shard, slot))))
+                    // With every seat on a draining node, a move must still be able to get past the leader.
+                    .or(() -> shard.succession().stream()
+                            .filter(slot -> !isMoving(shard, slot))
+                            .findFirst())
                     .ifPresent(slot -> prefer(shard.index(), slot));
         }
     }
@@ -99,7 +103,11 @@ final class Leaders {
     }
 
     private boolean isFit(Shard shard, int slot) {
-        return (shard.move() == null || shard.move().slot() != slot) && mayLead.test(at(shard, slot));
+        return !isMoving(shard, slot) && mayLead.test(at(shard, slot));
+    }
+
+    private static boolean isMoving(Shard shard, int slot) {
+        return shard.move() != null && shard.move().slot() == slot;
     }
 
     private void prefer(int index, int slot) {

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -24,10 +26,18 @@ record Moves(Health health) {
                         .anyMatch(peer -> !health.of(shard.node(peer)).isAlive())) {
             return shard.moving(null);
         }
-        return maySwitch(shard, move) ? shard.seating(move.slot(), move.to()) : shard;
+        if (!maySwitch(shard, move)) {
+            return shard;
+        }
+        boolean planned = move.from().equals(shard.node(move.slot()))
+                && health.of(move.from()).isAlive();
+        long ticket =
+                planned ? requireNonNull(health.replica(move.to(), shard.id())).ticket() : 0;
+        return shard.seating(move.slot(), move.to())
+                .moving(new Shard.Move(move.slot(), move.from(), move.to(), ticket));
     }
 
-    /** The new host counts as damaged until it has caught up, and a shard can bear only one such replica. */
+    /** The new host may count as damaged until it has caught up, and a shard can bear only one such replica. */
     private boolean maySwitch(Shard shard, Shard.Move move) {
         ReplicaStatus copy = health.replica(move.to(), shard.id());
         ReplicaStatus old = health.replica(shard.node(move.slot()), shard.id());

@@ -139,7 +139,7 @@ public final class Planner {
     private static Shard.Move moveOf(Shard shard, int slot, Member to) {
         Shard.Move earlier = shard.move();
         boolean keeps = earlier != null && !earlier.from().equals(to.name());
-        return new Shard.Move(slot, keeps ? requireNonNull(earlier).from() : shard.node(slot), to.name());
+        return new Shard.Move(slot, keeps ? requireNonNull(earlier).from() : shard.node(slot), to.name(), 0);
     }
 
     /** Another slot's move is kept only if it is past its switch, when its old host may have entries that matter. */

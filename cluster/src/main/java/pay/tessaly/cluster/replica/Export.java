@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
@@ -20,6 +21,8 @@ final class Export {
     static final int HISTORY = 0;
     static final int SNAPSHOT = 1;
     static final int IMAGE = 2;
+    static final int FENCE = 3;
+    static final int TESTAMENT = 4;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -29,11 +32,16 @@ final class Export {
     /** By the index that each is as of. There is one for each replica that is copying from here. */
     private final Map<Long, Snapshot> snapshots = new HashMap<>();
 
+    private @Nullable Testament testament;
     private long usedMs;
 
     Export(Loop loop, ShardStore store) {
         this.loop = loop;
         this.store = store;
+    }
+
+    void leave(@Nullable Testament last) {
+        testament = last;
     }
 
     void serve(Decoder request, Service service, Consumer<Answer> reply) {
@@ -62,6 +70,19 @@ final class Export {
                                         from,
                                         Math.min(snapshot.image().length, from + PIECE_BYTES))));
             }
+            case FENCE -> {
+                boolean known = store.log().epoch(request.count()) >= request.count();
+                store.log()
+                        .whenDurable(
+                                () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
+            }
+            case TESTAMENT ->
+                reply.accept(
+                        testament != null
+                                        && testament.slot() == request.count()
+                                        && testament.epoch() + 1 == request.count()
+                                ? Answer.ok(testament)
+                                : Answer.unavailable("no testament for that seat"));
             default -> throw MalformedException.unknown("fetch", type);
         }
     }

@@ -19,7 +19,13 @@ final class Import {
     private boolean stopped;
 
     /** @param done given null if the peer stopped answering */
-    Import(Router router, int shard, int source, ShardStore store, long copiedUpTo, Consumer<@Nullable Snapshot> done) {
+    Import(
+            Router router,
+            int shard,
+            String source,
+            ShardStore store,
+            long copiedUpTo,
+            Consumer<@Nullable Snapshot> done) {
         this.source = new RemoteReplica(router, shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());

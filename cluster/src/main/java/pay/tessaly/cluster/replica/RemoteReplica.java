@@ -10,7 +10,7 @@ import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.Snapshot;
 
 /** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
-public record RemoteReplica(Router router, int shard, int slot) {
+public record RemoteReplica(Router router, int shard, String address) {
     /** Whole records from this position on; none at the end. */
     public void history(long from, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);
@@ -45,6 +45,7 @@ public record RemoteReplica(Router router, int shard, int slot) {
     }
 
     private void fetch(Encodable request, Consumer<byte @Nullable []> then) {
-        router.fetch(shard, slot, request, answer -> then.accept(answer instanceof Answer.Ok ok ? ok.bytes() : null));
+        router.fetch(
+                shard, address, request, answer -> then.accept(answer instanceof Answer.Ok ok ? ok.bytes() : null));
     }
 }

@@ -36,9 +36,19 @@ final class Replica {
 
     private @Nullable Voter voter;
     private @Nullable Import running;
+    private @Nullable Inheritance inheritance;
+    private @Nullable Testament testament;
+
+    /**
+     * Names this copy while it has yet to hold a seat. A replica that finds it in the switched move knows that the
+     * seat has promised nothing since its last host retired, which no disk could tell it.
+     */
+    private long ticket;
+
     private long copiedUpTo;
     private long nextImportMs;
     private long nextScrubMs;
+    private boolean holdsPermit;
     private boolean copied;
     private boolean deleted;
 
@@ -51,6 +61,7 @@ final class Replica {
         export = new Export(lane.loop(), store);
         nextImportMs = lane.loop().nowMs();
         nextScrubMs = nextImportMs;
+        renewTicket();
     }
 
     void load() {
@@ -76,17 +87,53 @@ final class Replica {
         Shard shard = shard();
         int slot = shard.slotOf(shared.node());
         if (voter != null && !voter.holds(shard, slot)) {
-            voter.pause();
+            export.leave(voter.retire());
             voter = null;
         }
         if (service != null && slot != Shard.NO_SLOT) {
             if (voter == null) {
-                voter = new Voter(lane, shared, this, store.log(), shard, slot);
+                takeSeat(shard, slot);
             }
-            voter.resume(service);
+            if (voter != null) {
+                voter.resume(service);
+            }
         }
         copied = copied && shard.isMovingTo(shared.node());
         publish();
+    }
+
+    private void takeSeat(Shard shard, int slot) {
+        Shard.Move move = shard.move();
+        if (move != null && move.ticket() == ticket) {
+            renewTicket();
+            endImport();
+            String lastHost =
+                    requireNonNull(lane.view().placement().member(move.from())).address();
+            inheritance = new Inheritance(lane, shard, slot, lastHost, found -> onTestament(lastHost, found));
+            inheritance.start();
+        } else if (inheritance == null && (testament == null || running == null)) {
+            renewTicket();
+            voter = new Voter(lane, shared, this, store.log(), shard, slot);
+            if (testament != null) {
+                voter.inherit(testament);
+            }
+            testament = null;
+        }
+    }
+
+    private void renewTicket() {
+        ticket = lane.loop().random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    /** The shard is short of a replica until this last copy ends, so it doesn't wait its turn. */
+    private void onTestament(String lastHost, @Nullable Testament found) {
+        inheritance = null;
+        testament = found;
+        if (found != null && found.applied().index() > store.log().applied().index()) {
+            startImport(lastHost);
+        } else {
+            guarded(this::place);
+        }
     }
 
     void tick() {
@@ -95,7 +142,9 @@ final class Replica {
         }
         if (service != null) {
             store.checkpointIfDue(service);
-            if (voter == null && !copied && shard().isMovingTo(shared.node())) {
+            if (voter == null && shard().slotOf(shared.node()) != Shard.NO_SLOT) {
+                place();
+            } else if (voter == null && !copied && shard().isMovingTo(shared.node())) {
                 // Not from the slot that is moving, whose node may be dead.
                 int moving = requireNonNull(shard().move()).slot();
                 copyFrom((moving + 1 + lane.loop().random().nextInt(Shard.SLOTS - 1)) % Shard.SLOTS);
@@ -133,12 +182,18 @@ final class Replica {
 
     void copyFrom(int slot) {
         if (running == null
+                && inheritance == null
                 && service != null
                 && lane.loop().nowMs() >= nextImportMs
                 && shared.imports().tryAcquire()) {
-            running = new Import(lane.router(), id, slot, store, copiedUpTo, this::onImported);
-            running.start();
+            holdsPermit = true;
+            startImport(lane.view().placement().address(id, slot));
         }
+    }
+
+    private void startImport(String address) {
+        running = new Import(lane.router(), id, address, store, copiedUpTo, this::onImported);
+        running.start();
     }
 
     private void onImported(@Nullable Snapshot snapshot) {
@@ -166,7 +221,8 @@ final class Replica {
             copiedUpTo = running.copiedUpTo();
             running = null;
             nextImportMs = lane.loop().nowMs() + IMPORT_PAUSE_MS;
-            shared.imports().release();
+            shared.imports().release(holdsPermit ? 1 : 0);
+            holdsPermit = false;
         }
     }
 
@@ -183,6 +239,9 @@ final class Replica {
 
     void delete() {
         deleted = true;
+        if (inheritance != null) {
+            inheritance.stop();
+        }
         endImport();
         if (voter != null) {
             voter.pause();
@@ -210,13 +269,13 @@ final class Replica {
                     .put(
                             id,
                             voter == null || service == null
-                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false)
+                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false, ticket)
                                     : voter.status());
         }
     }
 
     private State stateWithoutSeat() {
-        if (service == null) {
+        if (service == null || shard().slotOf(shared.node()) != Shard.NO_SLOT) {
             return State.LOADING;
         }
         if (shard().isMovingTo(shared.node())) {

@@ -47,6 +47,11 @@ final class RestartRule {
         this.seat = seat;
     }
 
+    /** The log holds all that the slot's last host had promised, so there is nothing to ask. */
+    void waive() {
+        floor = log.last();
+    }
+
     long nonce() {
         return nonce;
     }

@@ -62,6 +62,20 @@ final class Voter implements Consensus.Owner {
         rule = new RestartRule(log, lane.loop().random().nextLong(), epoch * Shard.SLOTS + slot);
     }
 
+    /** Takes the seat over from its last host. It must come before {@link #resume}. */
+    void inherit(Testament testament) {
+        if (testament.slot() == slot && testament.epoch() + 1 == epoch && testament.bequeathTo(log)) {
+            rule.waive();
+        }
+    }
+
+    /** Gives up the seat for good. One that may lack what it once acknowledged leaves no testament. */
+    @Nullable
+    Testament retire() {
+        pause();
+        return rule.hasReachedFloor() ? Testament.of(slot, epoch, log) : null;
+    }
+
     boolean holds(Shard shard, int slotNow) {
         return slotNow == slot && shard.seats().get(slot).epoch() == epoch;
     }

@@ -102,8 +102,8 @@ public final class Router {
     }
 
     /** Asks one replica, once. */
-    public void fetch(int shard, int slot, Encodable request, Consumer<Answer> reply) {
-        send(start(Letter.Type.FETCH, shard, request, 0, reply), slot);
+    public void fetch(int shard, String address, Encodable request, Consumer<Answer> reply) {
+        send(start(Letter.Type.FETCH, shard, request, 0, reply), address);
     }
 
     private Call start(Letter.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
@@ -127,13 +127,17 @@ public final class Router {
 
     private void send(Call call, int slot) {
         call.slot = slot;
+        send(call, view.placement().address(call.shard, slot));
+    }
+
+    private void send(Call call, String address) {
         call.sends++;
         call.undecided++;
         Silence silence = silences.isEmpty() ? null : silences.get(call.shard);
         call.resendAtMs =
                 loop.nowMs() + call.holdMs + (silence != null && silence.slot == slot ? SILENT_RESEND_MS : RESEND_MS);
         mail.send(
-                view.placement().address(call.shard, slot),
+                address,
                 call.type,
                 call.shard,
                 out -> out.number(lane).number(call.id).raw(call.body, 0, call.body.length));

@@ -62,7 +62,8 @@ final class Verification {
             return;
         }
         String name = "the replica on " + shard.seats().get(slot).node();
-        RemoteReplica replica = new RemoteReplica(lane.router(), shard.id(), slot);
+        RemoteReplica replica = new RemoteReplica(
+                lane.router(), shard.id(), lane.view().placement().address(shard.id(), slot));
         replica.snapshot(snapshot -> {
             if (snapshot == null) {
                 faults.add(name + " doesn't answer");

@@ -1,0 +1,65 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardLog;
+
+/** All that a replica had promised when it gave up its seat for good: its term, the epochs it knew, and its log's end. */
+record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPosition applied, List<LogItem> unapplied)
+        implements Encodable {
+    /** It has to fit in a packet. A replica that is further behind leaves none. */
+    private static final int MAX_BYTES = 4 << 20;
+
+    static @Nullable Testament of(int slot, int epoch, ShardLog log) {
+        List<LogItem> unapplied = log.unapplied();
+        List<Integer> epochs =
+                IntStream.range(0, Shard.SLOTS).mapToObj(log::epoch).toList();
+        return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
+                ? null
+                : new Testament(slot, epoch, log.term(), epochs, log.applied(), unapplied);
+    }
+
+    /** Returns false, and changes nothing, unless the log has applied at least as much as this one, and ends there. */
+    boolean bequeathTo(ShardLog log) {
+        LogPosition base = log.applied();
+        if (base.index() < applied.index() || !log.last().equals(base)) {
+            return false;
+        }
+        log.raiseTerm(term);
+        // If it lacks the heir's last entry, which is committed, then nothing after that place can ever commit.
+        if (base.equals(applied)
+                || unapplied.stream().anyMatch(item -> item.position().equals(base))) {
+            unapplied.stream()
+                    .filter(item -> item.position().index() > base.index())
+                    .forEach(log::append);
+        }
+        for (int each = 0; each < Shard.SLOTS; each++) {
+            log.raiseEpoch(each, epochs.get(each));
+        }
+        return true;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(slot).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
+        applied.write(out);
+        out.list(unapplied, LogItem::write);
+    }
+
+    static Testament read(Decoder in) {
+        return new Testament(
+                in.count(),
+                in.count(),
+                in.count(),
+                in.list(Decoder::count),
+                LogPosition.read(in),
+                in.list(LogItem::read));
+    }
+}
