@@ -80,6 +80,17 @@ public final class Child {
         }
     }
 
+    /** Like {@link #kill}, after a SIGTERM and the wait for it to leave by itself. */
+    public synchronized void terminate() {
+        crash();
+        if (process != null) {
+            process.destroy();
+            process.onExit().join();
+            process = null;
+        }
+        kill();
+    }
+
     /** Freezes the process and waits until none of its threads runs. */
     public synchronized void pause() {
         pauses++;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -72,7 +73,8 @@ public final class LocalCluster implements Closeable {
         if (authority != null) {
             Trust.add(authority.certificateFile());
         }
-        nodes = IntStream.range(0, spec.shape().nodes()).mapToObj(this::node).toList();
+        nodes = new CopyOnWriteArrayList<>(
+                IntStream.range(0, spec.shape().nodes()).mapToObj(this::node).toList());
         gateway = child("gateway", gatewayArguments(), spec.secrets().environment(), null);
         relays = spec.relayed()
                 ? new Relays(
@@ -94,8 +96,16 @@ public final class LocalCluster implements Closeable {
         founding.awaitGateway(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
     }
 
+    /** Starts one more node, which the ports must have room for. */
+    public LocalNode join() {
+        LocalNode node = node(nodes.size());
+        nodes.add(node);
+        node.process().start();
+        return node;
+    }
+
     public List<LocalNode> nodes() {
-        return nodes;
+        return List.copyOf(nodes);
     }
 
     public List<URI> nodeUrls() {

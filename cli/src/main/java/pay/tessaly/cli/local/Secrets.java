@@ -20,7 +20,7 @@ public record Secrets(String adminKey, String clusterSecret, String gatewayKey, 
                 "whsec_" + Base64.getEncoder().encodeToString(randomBytes()));
     }
 
-    Map<String, String> environment() {
+    public Map<String, String> environment() {
         return Map.of(
                 ADMIN_KEY_VARIABLE,
                 adminKey,
