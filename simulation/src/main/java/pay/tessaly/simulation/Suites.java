@@ -2,6 +2,7 @@ package pay.tessaly.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Ambush;
@@ -12,6 +13,7 @@ import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
+import pay.tessaly.simulation.scale.ScaleSuites;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -21,7 +23,7 @@ public final class Suites {
     /** @param quickSeeds how many seeds every build runs */
     public record Listed(Suite suite, int quickSeeds) {}
 
-    public static final List<Listed> ALL = List.of(
+    private static final List<Listed> SMALL = List.of(
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
             new Listed(
@@ -41,6 +43,9 @@ public final class Suites {
                     50),
             new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
+
+    public static final List<Listed> ALL =
+            Stream.concat(SMALL.stream(), ScaleSuites.all()).toList();
 
     private Suites() {}
 

@@ -15,16 +15,26 @@ public final class Wires {
      */
     public record Trouble(Set<Machine> from, Set<Machine> to, double lossShare, long delayMs, boolean holds) {}
 
+    /** Hears of every packet that is sent. */
+    public interface Watcher {
+        void onPacket(Machine from, Machine to, int bytes);
+    }
+
     private record Active(Trouble trouble, List<Runnable> held) {}
 
     private final Timeline time;
     private final long latencyUs;
     private final List<Active> troubles = new ArrayList<>();
+    private Watcher watcher = (_, _, _) -> {};
     private long quietAtUs;
 
     Wires(Timeline time) {
         this.time = time;
         latencyUs = time.between(100, 5000);
+    }
+
+    public void watch(Watcher next) {
+        watcher = next;
     }
 
     /** Returns what ends the trouble. */
@@ -44,6 +54,7 @@ public final class Wires {
 
     void send(Machine from, Machine to, byte[] packet) {
         time.witness(Arrays.hashCode(packet));
+        watcher.onPacket(from, to, packet.length);
         Runnable arrival = () -> to.receive(from, packet);
         long delayMs = 0;
         for (Active active : troubles) {

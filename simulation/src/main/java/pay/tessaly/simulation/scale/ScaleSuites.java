@@ -1,0 +1,35 @@
+package pay.tessaly.simulation.scale;
+
+import static pay.tessaly.simulation.Suites.payments;
+import static pay.tessaly.simulation.Suites.standard;
+
+import java.util.stream.Stream;
+import pay.tessaly.simulation.Suite;
+import pay.tessaly.simulation.Suites.Listed;
+import pay.tessaly.simulation.world.Shape;
+
+/** The suites of this package. */
+public final class ScaleSuites {
+    private ScaleSuites() {}
+
+    public static Stream<Listed> all() {
+        return Stream.of(
+                new Listed(new Suite("moves", Shape::small, world -> standard(world, new Operator(world))), 60),
+                new Listed(new Suite("death", Death::shape, world -> payments(world, 100, new Death(world))), 10),
+                new Listed(
+                        new Suite(
+                                "no-directory",
+                                Outages::directoryShape,
+                                world -> payments(world, 200, Outages.ofDirectory(world))),
+                        3),
+                new Listed(
+                        new Suite(
+                                "no-ledger",
+                                Outages::ledgerShape,
+                                world -> payments(world, 200, Outages.ofLedger(world))),
+                        3),
+                new Listed(Large.suite(10), 1),
+                new Listed(Large.suite(100), 0),
+                new Listed(Large.suite(1000), 0));
+    }
+}
