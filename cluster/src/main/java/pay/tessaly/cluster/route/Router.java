@@ -134,8 +134,9 @@ public final class Router {
         call.sends++;
         call.undecided++;
         Silence silence = silences.isEmpty() ? null : silences.get(call.shard);
-        call.resendAtMs =
-                loop.nowMs() + call.holdMs + (silence != null && silence.slot == slot ? SILENT_RESEND_MS : RESEND_MS);
+        call.resendAtMs = loop.nowMs()
+                + call.holdMs
+                + (silence != null && silence.slot == call.slot ? SILENT_RESEND_MS : RESEND_MS);
         mail.send(
                 address,
                 call.type,
