@@ -26,6 +26,8 @@ import pay.tessaly.money.saga.Verdict;
 public final class Checkout implements Saga {
     private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
 
+    private static final long QUICK_GATEWAY_MS = 150;
+
     public enum Phase {
         AUTHORIZING,
         /** Funds are held, and a manual checkout waits to be captured. */
