@@ -89,11 +89,25 @@ public final class Node {
         Set<Integer> onDisk = storage.unopened();
         for (Shard shard : view.placement().shards()) {
             if (!laneOfShard.containsKey(shard.id()) && (shard.involves(self.name()) || onDisk.contains(shard.id()))) {
-                laneOfShard.put(shard.id(), emptiestLane(shard));
+                laneOfShard.put(shard.id(), isAsFounded(shard) ? agreedLane(shard) : emptiestLane(shard));
             }
         }
         laneOfShard.forEach((shard, lane) ->
                 lanes.get(lane).loop().execute(() -> replicas.get(lane).place(shard)));
+    }
+
+    private static boolean isAsFounded(Shard shard) {
+        return shard.move() == null && shard.seats().stream().allMatch(seat -> seat.epoch() == 1);
+    }
+
+    /** Deals out the shards of each preferred leader in turn. Like nodes agree on it, so their letters change no lanes. */
+    private int agreedLane(Shard shard) {
+        String leader = shard.seats().get(shard.preferred()).node();
+        long before = view.placement().shards().subList(0, shard.id()).stream()
+                .filter(other -> other.id() != Shard.DIRECTORY_ID
+                        && other.seats().get(other.preferred()).node().equals(leader))
+                .count();
+        return Math.floorMod(before + leader.hashCode(), lanes.size());
     }
 
     /** Leaders cost far more than followers, so those of each kind are spread first. */

@@ -10,7 +10,6 @@ public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup create(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory(name), EpollIoHandler.newFactory(0, Pacing::new));
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
     }
 }

@@ -86,7 +86,7 @@ public final class NodeCommand implements Callable<Integer> {
                 network,
                 new FileDisk(options.data),
                 Workers.serial("log"),
-                () -> Workers.serial("shard"));
+                () -> Workers.yielding("shard"));
         Server server = new Server(
                 config,
                 host,

@@ -107,7 +107,13 @@ public final class PeerNetwork implements Network {
                 .childHandler(pipeline(null, (channel, from) -> {
                     forget(channel);
                     channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
-                    channel.pipeline().addLast(new Packets(packet -> receiver.accept(from, packet)));
+                    channel.pipeline().addLast(new Packets(packet -> {
+                        if (packet.length == 1) {
+                            moveTo(loops.get(Byte.toUnsignedInt(packet[0]) % loops.size()), channel);
+                        } else {
+                            receiver.accept(from, packet);
+                        }
+                    }));
                 }))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -115,6 +121,11 @@ public final class PeerNetwork implements Network {
             throw new IllegalArgumentException(
                     "can't listen on " + address + ": " + bound.cause().getMessage());
         }
+    }
+
+    /** A dialler first names its loop, in one byte. Most of what it sends is for the same loop here. */
+    private static void moveTo(EventLoop loop, Channel channel) {
+        channel.deregister().addListener(_ -> loop.register(channel));
     }
 
     @Override
@@ -142,6 +153,7 @@ public final class PeerNetwork implements Network {
                 .handler(pipeline(parse(address), (channel, _) -> {
                     channel.pipeline().addLast(new Packets(_ -> channel.close()));
                     link.proven = channel;
+                    send(loop, address, new byte[] {(byte) loop});
                     link.waiting.forEach(packet -> send(loop, address, packet));
                     link.waiting.clear();
                 }))

@@ -29,8 +29,6 @@ final class Leadership implements Leader {
     private static final int MAX_QUEUED_BATCHES = 64;
     private static final int MAX_QUEUED_READS = 50_000;
 
-    private static final long ROUND_GAP_MS = Long.getLong("tpay.round.ms", 0);
-
     private record Read(Decoder query, Consumer<Answer> reply) {}
 
     private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
@@ -100,12 +98,7 @@ final class Leadership implements Leader {
     private void sendSoon() {
         if (!sendDue && inFlight == null) {
             sendDue = true;
-            long waitMs = ROUND_GAP_MS == 0 ? 0 : ROUND_GAP_MS - loop.nowMs() % ROUND_GAP_MS;
-            if (waitMs == 0) {
-                loop.execute(this::send);
-            } else {
-                loop.schedule(waitMs, this::send);
-            }
+            loop.execute(this::send);
         }
     }
 

@@ -31,6 +31,7 @@ public final class ShardStore {
     private long checkpointedEnd;
     private long scrubbedUpTo = HistoryFile.START;
     private int segmentsAllowed;
+    private int imageBytes;
     private boolean saving;
 
     ShardStore(int shard, Disk disk, Wal wal, Loop loop, Jobs jobs, @Nullable Checkpoint found) {
@@ -86,7 +87,10 @@ public final class ShardStore {
     }
 
     public Snapshot snapshot(Encodable machine) {
-        return new Snapshot(state.applied, archive().end(), machine.toBytes());
+        Encoder image = new Encoder(imageBytes + imageBytes / 4);
+        machine.write(image);
+        imageBytes = image.size();
+        return new Snapshot(state.applied, archive().end(), image.toBytes());
     }
 
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */

@@ -134,12 +134,14 @@ public final class Checkout implements Saga {
         return true;
     }
 
-    /** The ledger has acknowledged one of this checkout's entries. */
-    void posted(Context context) {
+    /** The ledger has acknowledged one of this checkout's entries. Returns whether it was the last. */
+    boolean posted(Context context) {
         unposted--;
-        if (unposted == 0) {
-            advance(context);
+        if (unposted > 0) {
+            return false;
         }
+        advance(context);
+        return true;
     }
 
     private void giveUp(Reason why) {
@@ -208,7 +210,8 @@ public final class Checkout implements Saga {
 
     @Override
     public boolean mayBePacked() {
-        return unposted == 0;
+        // A gateway that authorized at once will capture at once too.
+        return unposted == 0 && (phase != Phase.CAPTURING || changedAtMs - createdAtMs > QUICK_GATEWAY_MS);
     }
 
     @Override

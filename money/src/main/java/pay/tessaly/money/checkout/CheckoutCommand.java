@@ -5,6 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
 /** Everything that can change a checkout shard. */
@@ -13,11 +14,39 @@ public sealed interface CheckoutCommand extends Command {
     int SIGNAL = 2;
     int ASK_REFUND = 3;
     int POSTED = 4;
+    int CAPTURED = 5;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
         public void write(Encoder out) {
             Command.settle(outcome).write(out);
+        }
+    }
+
+    /** Several captures of one checkout have succeeded. */
+    record Captured(String id, List<Outcome> legs) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(CAPTURED).text(id).list(legs, Captured::writeLeg);
+        }
+
+        /** The same command, from legs that {@link #writeLeg} has written already. */
+        public static Command of(String id, int count, Encoder legs) {
+            return out -> out.number(CAPTURED).text(id).number(count).raw(legs);
+        }
+
+        public static void writeLeg(Outcome leg, Encoder out) {
+            out.text(leg.ref().part()).number(leg.ref().attempt()).text(leg.operation());
+        }
+
+        static Captured read(Decoder in) {
+            String id = in.text();
+            return new Captured(
+                    id,
+                    in.list(leg -> new Outcome(
+                            new OperationRef(OperationRef.Kind.CAPTURE, id, leg.text(), leg.count()),
+                            Outcome.Result.SUCCEEDED,
+                            leg.text())));
         }
     }
 
@@ -66,6 +95,7 @@ public sealed interface CheckoutCommand extends Command {
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case ASK_REFUND -> new AskRefund(in.text(), in.text(), in.text(), in.number());
             case POSTED -> new Posted(in.count(), in.number());
+            case CAPTURED -> Captured.read(in);
             default -> throw MalformedException.unknown("checkout command", tag);
         };
     }

@@ -46,6 +46,7 @@ public final class Orchestrator implements Book {
                 outbox.acknowledge(ledgerShard, upTo, entry -> posted(entry, context));
                 yield Verdict.OK;
             }
+            case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
             case CheckoutCommand.Signal signal -> signal(signal, context);
             case CheckoutCommand.AskRefund asked -> refund(asked, context);
         };
@@ -69,11 +70,22 @@ public final class Orchestrator implements Book {
                 context.effects().settled(ref);
             }
         } else {
-            Checkout checkout = checkouts.findOpen(ref.owner());
+            settle(ref.owner(), List.of(outcome), context);
+        }
+        return Verdict.OK;
+    }
+
+    private Reply settle(String id, List<Outcome> outcomes, Context context) {
+        Checkout checkout = checkouts.findOpen(id);
+        boolean changed = false;
+        for (Outcome outcome : outcomes) {
             if (checkout != null && checkout.settle(outcome, context)) {
-                context.effects().settled(ref);
-                checkouts.changed(checkout, context.effects());
+                context.effects().settled(outcome.ref());
+                changed = true;
             }
+        }
+        if (changed) {
+            checkouts.changed(requireNonNull(checkout), context.effects());
         }
         return Verdict.OK;
     }
@@ -84,8 +96,10 @@ public final class Orchestrator implements Book {
         }
         if (entry.transfer().isEmpty()) {
             Checkout checkout = requireNonNull(checkouts.findOpen(entry.checkout()));
-            checkout.posted(context);
-            checkouts.changed(checkout, context.effects());
+            // One that waits for the ledger is never packed, so its count needs no saving.
+            if (checkout.posted(context)) {
+                checkouts.changed(checkout, context.effects());
+            }
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted()) {

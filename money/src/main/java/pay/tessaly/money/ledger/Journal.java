@@ -30,7 +30,7 @@ public final class Journal implements Encodable {
         long position = archive.end();
         PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
         archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
-        accounts.post(entry, position);
+        balances.post(accounts, entry, position);
         if (accounts.isAtMarker()) {
             archive.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
         }
@@ -50,9 +50,7 @@ public final class Journal implements Encodable {
 
     public SellerHistory history(String seller, String currency) {
         SellerAccounts accounts = balances.find(seller, currency);
-        return new SellerHistory(
-                archive,
-                accounts == null ? new SellerAccounts(seller, currency, Totals.ofAllAccounts(), null) : accounts);
+        return new SellerHistory(archive, accounts == null ? SellerAccounts.empty(seller, currency) : accounts);
     }
 
     public Balances balances() {

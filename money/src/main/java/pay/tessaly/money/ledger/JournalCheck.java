@@ -82,7 +82,7 @@ public final class JournalCheck {
             fault(item, "doesn't follow the entries before it");
         }
         lastPostedAtMs = posted.postedAtMs();
-        accounts.post(posted.entry(), item.position());
+        balances.post(accounts, posted.entry(), item.position());
         markerDue = accounts.isAtMarker() ? accounts : null;
     }
 
@@ -136,7 +136,7 @@ public final class JournalCheck {
         int end = Math.min(all.size(), accountsCompared + maxAccounts);
         for (; accountsCompared < end; accountsCompared++) {
             SellerAccounts expected = all.get(accountsCompared);
-            var live = new SellerAccounts(image.text(), image.text(), expected.totals(), null).load(image);
+            var live = SellerAccounts.empty(image.text(), image.text()).load(image);
             if (!isSame(expected, live)) {
                 fault("the " + live.currency() + " balances of seller " + live.seller() + " don't match the entries");
             }

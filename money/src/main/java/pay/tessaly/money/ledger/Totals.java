@@ -11,12 +11,23 @@ public final class Totals implements Encodable {
     private static final int LOW_BITS = 63;
     private static final int WORDS_PER_ACCOUNT = 4;
     private static final int CREDITS = 2;
+    static final int SELLER_WORDS = Account.PER_SELLER * WORDS_PER_ACCOUNT;
 
     /** For each account: the low and high word of its debits, then of its credits. */
     private final long[] words;
 
+    private final int first;
+    private final int length;
+
+    /** A view of part of an array. */
+    Totals(long[] words, int first, int length) {
+        this.words = words;
+        this.first = first;
+        this.length = length;
+    }
+
     private Totals(int accounts) {
-        words = new long[accounts * WORDS_PER_ACCOUNT];
+        this(new long[accounts * WORDS_PER_ACCOUNT], 0, accounts * WORDS_PER_ACCOUNT);
     }
 
     public static Totals ofSeller() {
@@ -37,9 +48,9 @@ public final class Totals implements Encodable {
     }
 
     public Totals add(Totals other) {
-        for (int low = 0; low < other.words.length; low += 2) {
-            add(low, other.words[low]);
-            words[low + 1] += other.words[low + 1];
+        for (int low = 0; low < other.length; low += 2) {
+            add(low, other.words[other.first + low]);
+            words[first + low + 1] += other.words[other.first + low + 1];
         }
         return this;
     }
@@ -61,33 +72,35 @@ public final class Totals implements Encodable {
     }
 
     private void add(int low, long amount) {
-        if (low < words.length) {
-            long sum = words[low] + amount;
-            words[low] = sum & Long.MAX_VALUE;
-            words[low + 1] += sum >>> LOW_BITS;
+        if (low < length) {
+            long sum = words[first + low] + amount;
+            words[first + low] = sum & Long.MAX_VALUE;
+            words[first + low + 1] += sum >>> LOW_BITS;
         }
     }
 
     private BigInteger sum(int low) {
-        return BigInteger.valueOf(words[low + 1]).shiftLeft(LOW_BITS).add(BigInteger.valueOf(words[low]));
+        return BigInteger.valueOf(words[first + low + 1])
+                .shiftLeft(LOW_BITS)
+                .add(BigInteger.valueOf(words[first + low]));
     }
 
     @Override
     public void write(Encoder out) {
-        out.number(words.length);
-        for (long word : words) {
-            out.number(word);
+        out.number(length);
+        for (int i = 0; i < length; i++) {
+            out.number(words[first + i]);
         }
     }
 
     /** Fills empty totals. Accounts that were added since they were written stay zero. */
     public Totals load(Decoder in) {
         int count = in.count();
-        if (count > words.length) {
-            throw new MalformedException("totals of " + count + " words, expected at most " + words.length);
+        if (count > length) {
+            throw new MalformedException("totals of " + count + " words, expected at most " + length);
         }
         for (int i = 0; i < count; i++) {
-            words[i] = in.number();
+            words[first + i] = in.number();
         }
         return this;
     }

@@ -1,9 +1,10 @@
 package pay.tessaly.server.gateway;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.saga.Command;
@@ -22,11 +23,12 @@ public final class Driver {
     private final GatewayDesk desk;
     private final Loop loop;
     private final Leader leader;
-    private final Consumer<Outcome> toNextLeader;
-    private final Map<OperationRef, Resolution> open = new HashMap<>();
+    private final Consumer<Command> toNextLeader;
+    private final Map<OperationRef, Resolution> open = new LinkedHashMap<>();
+    private @Nullable CaptureGroup latestGroup;
     private boolean ended;
 
-    public Driver(GatewayDesk desk, Loop loop, Leader leader, Consumer<Outcome> toNextLeader) {
+    public Driver(GatewayDesk desk, Loop loop, Leader leader, Consumer<Command> toNextLeader) {
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -36,7 +38,16 @@ public final class Driver {
     /** Takes on a call that has just been committed. */
     public void start(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
-        add(call, 0).startAfter(attemptsBefore == 0 ? 0 : Resolution.pauseMs(attemptsBefore - 1, loop.random()));
+        Resolution resolution = add(call, 0);
+        if (attemptsBefore == 0 && call.ref().kind() == OperationRef.Kind.CAPTURE) {
+            // A checkout's captures open one after the other, in one commit.
+            if (latestGroup == null || !latestGroup.checkout.equals(call.ref().owner())) {
+                latestGroup = new CaptureGroup(call.ref().owner());
+            }
+            latestGroup.join();
+            resolution.group = latestGroup;
+        }
+        resolution.startAfter(attemptsBefore == 0 ? 0 : Resolution.pauseMs(attemptsBefore - 1, loop.random()));
     }
 
     /** Takes on a call that an earlier leader may have sent. */
@@ -55,6 +66,7 @@ public final class Driver {
     public void settled(OperationRef ref) {
         Resolution resolution = open.remove(ref);
         if (resolution != null) {
+            stopGathering(resolution);
             resolution.end(true);
         }
     }
@@ -74,16 +86,40 @@ public final class Driver {
 
     /** A decision is true for ever, so one that comes after the tenure is passed on. A dead key's proof isn't. */
     void report(Resolution resolution, Outcome outcome) {
+        CaptureGroup group = resolution.group;
+        if (group != null && group.isGathering() && outcome.result() == Outcome.Result.SUCCEEDED) {
+            open.remove(outcome.ref());
+            resolution.end(true);
+            if (group.add(outcome)) {
+                group.release(this::commit);
+            }
+        } else if (ended || !resolution.isOver()) {
+            stopGathering(resolution);
+            commit(Command.settle(outcome));
+        }
+    }
+
+    /** This call hasn't simply succeeded, so its siblings' successes shouldn't wait for it. */
+    void stopGathering(Resolution resolution) {
+        if (resolution.group != null) {
+            resolution.group.release(this::commit);
+        }
+    }
+
+    private void commit(Command command) {
         if (ended) {
-            toNextLeader.accept(outcome);
-        } else if (!resolution.isOver()) {
-            leader.propose(Command.settle(outcome));
+            toNextLeader.accept(command);
+        } else {
+            leader.propose(command);
         }
     }
 
     public void end() {
         ended = true;
-        open.values().forEach(resolution -> resolution.end(false));
+        open.values().forEach(resolution -> {
+            stopGathering(resolution);
+            resolution.end(false);
+        });
         open.clear();
     }
 

@@ -34,6 +34,9 @@ final class Resolution {
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long firstWindowEndMs;
 
+    @Nullable
+    CaptureGroup group;
+
     private long safeUntilMs;
     private long lastSentMs;
 
@@ -182,6 +185,7 @@ final class Resolution {
 
     private void retry(long atLeastMs) {
         if (!over) {
+            driver.stopGathering(this);
             startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
         }
     }

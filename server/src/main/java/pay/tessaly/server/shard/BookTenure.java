@@ -9,7 +9,6 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Tenure;
 import pay.tessaly.money.saga.Book;
-import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -41,7 +40,7 @@ abstract class BookTenure implements Tenure, Effects {
                 site.desk(),
                 lane.loop(),
                 leader,
-                outcome -> lane.router().write(site.shard().id(), Command.settle(outcome), _ -> {}));
+                command -> lane.router().write(site.shard().id(), command, _ -> {}));
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
     }
 
