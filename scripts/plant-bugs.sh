@@ -32,7 +32,7 @@ plant() {
   fi
 }
 
-plant no-fsync faults store/Wal 'target.sync();' ''
+plant no-fsync faults store/Segments 'file.sync();' ''
 plant no-fence faults gateway/Resolution '!driver.leader().holdsLease()' false
 plant new-key-on-retry faults gateway/HttpGateway 'References.key(reference)' 'References.key(reference) + ++sent' \
   'private final References references;' 'private final References references; private int sent;'
@@ -52,6 +52,7 @@ plant long-lease elections raft/Consensus 'LEASE_MS = 600' 'LEASE_MS = 1000'
 plant lease-from-answer elections replica/Leadership 'confirmedMs = round.sentMs' 'confirmedMs = loop.nowMs()'
 plant no-wait-after-start elections raft/Consensus 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
+plant stand-within-lease elections raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
@@ -60,5 +61,6 @@ plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
 plant unconfirmed-reads elections replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
 plant replay-forgotten-key faults gateway/Resolution ' || nowMs >= safeUntilMs' ''
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
+plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 
 exit "$missed"

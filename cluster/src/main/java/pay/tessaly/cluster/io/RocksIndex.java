@@ -9,6 +9,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -104,6 +105,13 @@ final class RocksIndex implements Disk.Index {
                 return false;
             }
             throw failure;
+        }
+    }
+
+    /** Turns what is in memory into a table now, where RocksDB would wait for megabytes. */
+    void flush() throws RocksDBException {
+        try (FlushOptions options = new FlushOptions()) {
+            db.flush(options);
         }
     }
 

@@ -1,0 +1,114 @@
+package pay.tessaly.cluster.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.Logs;
+import pay.tessaly.cluster.store.ShardLog;
+
+class RestartRuleTest {
+    private static final long NONCE = 42;
+    private static final int SEAT = 3;
+
+    @TempDir
+    Path folder;
+
+    private ShardLog log;
+    private RestartRule rule;
+
+    private void start(int entries, boolean intact) {
+        log = Logs.of(new FileDisk(folder), entries);
+        if (intact) {
+            log.markFilled(SEAT);
+        }
+        rule = new RestartRule(log, NONCE, SEAT);
+    }
+
+    private static LogPosition at(long index) {
+        return new LogPosition(index == 0 ? 0 : 1, index);
+    }
+
+    private void hear(int slot, int term, long lastIndex, boolean damaged) {
+        rule.onReport(slot, new RestartRule.Report(NONCE, term, at(lastIndex), damaged), true);
+    }
+
+    @Test
+    void startsOnlyOnFreshReportsOfBothPeersAndTakesTheirTerm() {
+        start(5, true);
+        hear(1, 7, 5, false);
+        rule.onReport(2, new RestartRule.Report(NONCE - 1, 1, at(5), false), true);
+        assertThat(rule.mayStart()).isFalse();
+
+        rule.forget(1);
+        hear(2, 3, 5, false);
+        assertThat(rule.mayStart()).isFalse();
+
+        hear(1, 7, 5, false);
+        assertThat(rule.mayStart()).isTrue();
+        assertThat(log.term()).isEqualTo(7);
+    }
+
+    @Test
+    void trustsOnlyLogsAtTheFloorUntilItsOwnIsThere() {
+        start(2, true);
+        hear(1, 1, 9, false);
+        hear(2, 1, 4, false);
+        hear(1, 1, 20, false);
+        assertThat(Stream.of(2, 8, 9).map(index -> rule.trusts(at(index)))).containsExactly(false, false, true);
+
+        Logs.grow(log, 7);
+        assertThat(rule.trusts(at(2))).isTrue();
+    }
+
+    @Test
+    void anUncommittedEntryThatWasWipedIsNotWaitedFor() {
+        start(14, true);
+        hear(1, 1, 14, false);
+        hear(2, 1, 15, false);
+        assertThat(rule.hasReachedFloor()).isFalse();
+
+        hear(2, 0, 0, true);
+        assertThat(rule.hasReachedFloor()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false,false,false,false",
+        "true,false,false,false",
+        "false,true,false,false",
+        "true,true,false,true",
+        "false,true,true,true"
+    })
+    void haltsOnlyIfTwoAreDamaged(boolean own, boolean first, boolean second, boolean halts) {
+        start(own ? 0 : 5, !own);
+        hear(1, 1, first ? 0 : 5, first);
+        hear(2, 1, second ? 0 : 5, second);
+        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
+
+        rule.onReport(1, new RestartRule.Report(NONCE, 1, at(0), first), false);
+        assertThat(rule.mayStart()).as("once a loss is accepted").isTrue();
+    }
+
+    @Test
+    void aWipedReplicaStaysDamagedAcrossRestartsUntilItHasCaughtUp() {
+        start(3, false);
+        hear(1, 1, 5, false);
+        hear(2, 1, 5, false);
+        assertThat(new RestartRule(log, NONCE, SEAT).report(1).damaged()).isTrue();
+
+        Logs.grow(log, 2);
+        assertThat(rule.report(1).damaged()).isFalse();
+        assertThat(new RestartRule(log, NONCE, SEAT).report(1).damaged()).isFalse();
+        assertThat(new RestartRule(log, NONCE, SEAT + 1).report(1).damaged())
+                .as("in another seat")
+                .isTrue();
+    }
+}

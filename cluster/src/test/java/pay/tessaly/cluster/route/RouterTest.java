@@ -1,0 +1,128 @@
+package pay.tessaly.cluster.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+
+class RouterTest implements Loop {
+    private record Timer(long atMs, Runnable task) {}
+
+    private record Sent(String address, long callId) {}
+
+    private final List<Timer> timers = new ArrayList<>();
+    private final List<Sent> sent = new ArrayList<>();
+    private final List<Answer> answers = new ArrayList<>();
+    private final View view = new View();
+    private final Router router = new Router(0, this, new Mail(this, view, this::onPacket), view);
+    private long nowMs;
+
+    @BeforeEach
+    void write() {
+        List<Member> members = Stream.of("a", "b", "c")
+                .map(name -> new Member(name, name, "", List.of(), 1, Member.State.ACTIVE))
+                .toList();
+        List<Shard.Seat> seats =
+                members.stream().map(member -> new Shard.Seat(member.name(), 1)).toList();
+        view.adopt(new Placement(1, 1, true, members, List.of(new Shard(0, "kind", 0, seats, 0, null)), Map.of()));
+        router.write(0, out -> out.number(1), ok -> ok.bytes().length == 0, answers::add);
+        pass(1);
+    }
+
+    static Stream<Arguments> verdicts() {
+        return Stream.of(
+                Arguments.of(new Answer.Ok(new byte[1]), Answer.Ok.class),
+                Arguments.of(new Answer.Ok(new byte[0]), Answer.Unknown.class),
+                Arguments.of(Answer.overloaded("full"), Answer.Unknown.class));
+    }
+
+    @ParameterizedTest
+    @MethodSource("verdicts")
+    void nothingIsRefusedWhileAnEarlierCopyIsAbout(Answer answer, Class<?> whileAbout) {
+        pass(1100);
+        answer(answer);
+        assertThat(sent).hasSize(2);
+        assertThat(answers).singleElement().isInstanceOf(whileAbout);
+    }
+
+    @ParameterizedTest
+    @MethodSource("verdicts")
+    void aCopyThatWasSentElsewhereDoesNotCount(Answer answer) {
+        answer(new Answer.NotLeader(2));
+        answer(answer);
+        assertThat(sent).extracting(Sent::address).containsExactly("a", "c");
+        assertThat(answers).singleElement().isInstanceOf(answer.getClass());
+    }
+
+    @Test
+    void aSilentLeaderThatItsPeersStillNameCostsLittleTime() {
+        pass(1050);
+        answer(new Answer.NotLeader(0));
+        pass(350);
+        assertThat(sent).extracting(Sent::address).containsExactly("a", "b", "a", "b");
+    }
+
+    private void answer(Answer answer) {
+        Encoder letter = new Encoder().number(sent.getLast().callId);
+        answer.write(letter);
+        router.onAnswer(new Decoder(letter.toBytes()));
+        pass(1);
+    }
+
+    private void onPacket(String address, byte[] packet) {
+        Decoder in = new Decoder(packet);
+        in.number();
+        Decoder call = Letter.read(in).body();
+        call.count();
+        sent.add(new Sent(address, call.number()));
+    }
+
+    private void pass(long durationMs) {
+        for (long untilMs = nowMs + durationMs; nowMs < untilMs; nowMs++) {
+            List<Timer> due =
+                    timers.stream().filter(timer -> timer.atMs <= nowMs).toList();
+            timers.removeAll(due);
+            due.forEach(timer -> timer.task.run());
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+        timers.add(new Timer(nowMs + delayMs, task));
+    }
+
+    @Override
+    public long nowMs() {
+        return nowMs;
+    }
+
+    @Override
+    public long wallMs() {
+        return nowMs;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return new Random(1);
+    }
+}
