@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "checkout", description = "Take a payment, look at it, cancel it or refund it.")
+@Command(name = "checkout", description = "Take a payment, refund it, or find why it is stuck.")
 final class CheckoutCommands extends PaymentCommand {
     private static final String ID = "The checkout's id.";
 
@@ -137,6 +137,34 @@ final class CheckoutCommands extends PaymentCommand {
             @Mixin Patience patience)
             throws InterruptedException {
         read(Paths.refund(checkout, id), patience);
+    }
+
+    @Command(description = "List the checkouts that have waited longest, and why.")
+    void stuck(
+            @Option(
+                            names = "--for",
+                            defaultValue = "10",
+                            paramLabel = "SECONDS",
+                            description = "The least wait. Default: ${DEFAULT-VALUE}.")
+                    int forS,
+            @Option(
+                            names = "--limit",
+                            defaultValue = "20",
+                            paramLabel = "N",
+                            description = "How many to show. Default: ${DEFAULT-VALUE}.")
+                    int limit)
+            throws InterruptedException {
+        new Timeline(output).printStuck(remote().get("/v1/stuck-checkouts", fields("for_s", forS, "limit", limit)));
+    }
+
+    @Command(description = "Show a checkout's gateway calls, and what it is waiting for.")
+    void timeline(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        new Timeline(output).printOne(remote().get(Paths.checkout(id) + "/timeline"));
+    }
+
+    @Command(description = "Retry a checkout's open calls now. They keep their keys, so it is safe.")
+    void redrive(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        new Timeline(output).printOne(remote().call("POST", Paths.checkout(id) + "/redrive"));
     }
 
     @Command(description = "A checkout's ledger entries, with those of its refunds.")

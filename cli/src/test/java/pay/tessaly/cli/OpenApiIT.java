@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,8 +20,11 @@ import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
@@ -29,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Holds the document that a running node serves against that node's answers, and against a public generator. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OpenApiIT {
     private static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -57,7 +63,9 @@ class OpenApiIT {
         up.close();
     }
 
+    /** First, because the tour has the gateway take payments back. */
     @Test
+    @Order(0)
     void aGeneratedClientTakesAPaymentRefundsItAndPaysOut() throws Exception {
         Files.writeString(folder.resolve("openapi.json"), document.toString());
         String jar = GENERATOR.resolve("openapi-generator-cli.jar").toString();
@@ -90,16 +98,44 @@ class OpenApiIT {
     }
 
     @Test
+    void everyRouteIsDescribedAndNothingElse() {
+        List<String> routes = new ArrayList<>();
+        document.path("paths")
+                .forEachEntry((path, methods) -> methods.propertyNames()
+                        .forEach(method -> routes.add(method.toUpperCase(Locale.ROOT) + " " + path)));
+        assertThat(routes)
+                .as("the node's routes, against the YAML files of %s", OpenApi.class.getPackageName())
+                .containsExactlyInAnyOrderElementsOf(OpenApi.described());
+    }
+
+    @Test
     void everyCallTakesAndAnswersWhatTheDocumentSays() throws Exception {
         Set<String> called = new HashSet<>();
+        String found = "";
         SoftAssertions softly = new SoftAssertions();
         for (String line : Files.readAllLines(resource("api-tour.txt"))) {
-            if (!line.isEmpty() && !line.startsWith("#")) {
-                called.add(check(line, softly));
+            if (line.startsWith("await ")) {
+                found = await(line.split(" ")[1], line.split(" ")[2]);
+            } else if (!line.isEmpty() && !line.startsWith("#")) {
+                called.add(check(line.replace("FOUND", found).replace("SELF", url), softly));
             }
         }
         softly.assertThat(called).as("the calls in api-tour.txt").containsAll(OpenApi.described());
         softly.assertAll();
+    }
+
+    private String await(String target, String pointer) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (true) {
+            JsonNode value = node.get(target).json().at(pointer);
+            if (!value.isMissingNode()) {
+                return value.asString();
+            }
+            assertThat(System.nanoTime() < deadlineNanos)
+                    .as("%s came to have %s", target, pointer)
+                    .isTrue();
+            Thread.sleep(100);
+        }
     }
 
     /** Returns the call's method and path, as the document has them. */
@@ -151,7 +187,9 @@ class OpenApiIT {
         ObjectNode root = schema.deepCopy();
         root.withObject("/components")
                 .set("schemas", document.at("/components/schemas").deepCopy());
-        root.findParents("properties").forEach(object -> object.asObject().put("additionalProperties", false));
+        root.findParents("$ref").forEach(use -> use.asObject().put("unevaluatedProperties", false));
+        root.findValues("allOf")
+                .forEach(parts -> parts.forEach(part -> part.asObject().remove("unevaluatedProperties")));
         return SCHEMAS.getSchema(root).validate(text, InputFormat.JSON);
     }
 

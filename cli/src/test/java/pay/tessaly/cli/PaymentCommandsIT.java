@@ -87,6 +87,8 @@ class PaymentCommandsIT {
         assertThat(tpay(1, BUY.formatted("no", "tok_decline", "s-3:100"))).contains("authorization_declined");
         assertThat(tpay(3, BUY.formatted("slow", "tok_slow_capture", "s-3:100 --wait 1")))
                 .contains("slow is saved, and still");
+        assertThat(tpay(0, "checkout stuck --for 0")).containsPattern("slow .* gateway_");
+        assertThat(tpay(0, "checkout timeline slow")).contains("Waiting for");
         assertThat(tpay(2, BUY.formatted("bad", "tok_visa", "s-3:12.50"))).contains("whole minor units");
     }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,7 +25,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  * rest from the YAML files of this package, whose form {@code document.yaml} explains.
  */
 public final class OpenApi {
-    private static final List<String> AREAS = List.of("payments", "ledger", "payout-runs", "operations");
+    private static final List<String> AREAS =
+            List.of("payments", "ledger", "payout-runs", "reconciliation", "events", "operations", "console");
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
     private static final YAMLMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -31,6 +34,9 @@ public final class OpenApi {
 
     private static final ObjectNode FRAME = read("document");
     private static final ObjectNode CALLS = YAML.createObjectNode();
+
+    /** By the routes' names, since a simulation starts thousands of nodes in one process. */
+    private static final Map<List<String>, Response> MADE = new ConcurrentHashMap<>();
 
     static {
         for (String area : AREAS) {
@@ -46,11 +52,10 @@ public final class OpenApi {
     /** Serves the document for these routes and itself. It is made now, since that takes too long for a lane. */
     public static Route route(List<Route> others) {
         Route self = new Route("GET", "/openapi.json", Route.Access.OPEN, _ -> {});
-        ObjectNode document = document(Stream.concat(others.stream(), Stream.of(self)));
-        Response response = new Response(
-                200,
-                Headers.of("content-type", "application/json"),
-                document.toString().getBytes(UTF_8));
+        List<Route> all = Stream.concat(others.stream(), Stream.of(self)).toList();
+        Response response = MADE.computeIfAbsent(
+                all.stream().map(OpenApi::nameOf).toList(),
+                _ -> new Response(200, Headers.JSON, document(all).toString().getBytes(UTF_8)));
         return new Route(self.method(), self.path(), self.access(), exchange -> exchange.respond(response));
     }
 
@@ -59,15 +64,20 @@ public final class OpenApi {
         return List.copyOf(CALLS.propertyNames());
     }
 
-    private static ObjectNode document(Stream<Route> routes) {
+    private static String nameOf(Route route) {
+        return route.method() + ' ' + route.path();
+    }
+
+    /** A route that no file describes is listed all the same, and OpenApiIT fails on it. */
+    private static ObjectNode document(List<Route> routes) {
         ObjectNode document = FRAME.deepCopy();
-        routes.forEach(route -> {
-            if (CALLS.get(route.method() + ' ' + route.path()) instanceof ObjectNode call) {
-                document.withObjectProperty("paths")
-                        .withObjectProperty(route.path())
-                        .set(route.method().toLowerCase(Locale.ROOT), operation(route, call.deepCopy()));
-            }
-        });
+        for (Route route : routes) {
+            ObjectNode call =
+                    CALLS.get(nameOf(route)) instanceof ObjectNode known ? known.deepCopy() : YAML.createObjectNode();
+            document.withObjectProperty("paths")
+                    .withObjectProperty(route.path())
+                    .set(route.method().toLowerCase(Locale.ROOT), operation(route, call));
+        }
         for (JsonNode reference : document.findParents("$ref")) {
             String name = reference.path("$ref").asString();
             reference.asObject().put("$ref", name.startsWith("#") ? name : "#/components/schemas/" + name);

@@ -109,6 +109,8 @@ schemas:
       payout: {$ref: Id}
       adjustment: {$ref: Id}
       remittance: {$ref: Id}
+      break: {$ref: Id}
+      cause: {type: string}
       reason: {$ref: Reason}
       key: {$ref: KeyName}
       gateway_operation: {type: string}

@@ -1,0 +1,205 @@
+calls:
+  GET /v1/overview:
+    operationId: getOverview
+    summary: The whole cluster's rates, latencies and health
+    answers: {200: Overview}
+  GET /v1/stuck-checkouts:
+    operationId: listStuckCheckouts
+    summary: The checkouts that have waited longest, and for what
+    parameters:
+      - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
+    answers: {200: InspectedCheckouts}
+  GET /v1/recent-checkouts:
+    operationId: listRecentCheckouts
+    summary: The checkouts that changed last
+    parameters:
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 50}}
+    answers: {200: InspectedCheckouts}
+  GET /v1/checkouts/{id}/timeline:
+    operationId: getTimeline
+    summary: A checkout's gateway operations, and what it waits for
+    answers: {200: InspectedCheckout}
+  POST /v1/checkouts/{id}/redrive:
+    operationId: redriveCheckout
+    summary: End the pauses of a checkout's open calls
+    description: They keep their keys, so this can't move money twice.
+    answers: {200: InspectedCheckout}
+  GET /v1/session:
+    operationId: getSession
+    summary: Which key this is, and which cluster
+    answers: {200: Session}
+  GET /v1/sandbox:
+    operationId: getSandbox
+    summary: The sandbox's controls. Only under `tpay up`
+    answers: {200: Sandbox}
+  PUT /v1/sandbox:
+    operationId: changeSandbox
+    summary: Start traffic, change the gateway's faults, or kill a node. Only under `tpay up`
+    body: SandboxChange
+    answers: {200: Sandbox}
+  POST /v1/sandbox/surprises:
+    operationId: springSurprise
+    summary: Have the gateway make a chargeback, a returned payout or breaks. Only under `tpay up`
+    body: Surprise
+    answers: {200: Sandbox}
+  GET /:
+    operationId: getConsole
+    summary: The web console
+    answers: {200: text/html}
+  GET /console/{file}:
+    operationId: getConsoleFile
+    summary: One of the console's files
+    answers: {200: [text/html, text/javascript, text/css, image/svg+xml]}
+  GET /console/pages/{file}:
+    operationId: getConsolePage
+    summary: The script of one of the console's pages
+    answers: {200: text/javascript}
+
+schemas:
+  InspectedCheckout:
+    description: A list leaves out the phase, the shard and the operations.
+    allOf:
+      - {$ref: Checkout}
+      - type: object
+        required: [total]
+        properties:
+          total: {$ref: Total}
+          waiting: {$ref: Waiting}
+          phase: {type: string}
+          shard: {type: integer}
+          times_out_at: {$ref: Time}
+          operations: {type: array, items: {$ref: Operation}}
+  Waiting:
+    type: object
+    required: [cause, detail, for_ms, open_calls]
+    properties:
+      cause: {type: string, examples: [gateway_not_answering, gateway_pending, ledger, capture_request]}
+      detail: {type: string}
+      for_ms: {$ref: Count}
+      open_calls: {type: integer}
+  Operation:
+    type: object
+    required: [kind, amount, attempt, reference, status]
+    properties:
+      kind: {type: string, enum: [authorization, capture, void, reversal]}
+      seller: {$ref: Id}
+      amount: {$ref: Total}
+      attempt: {type: integer}
+      reference: {type: string}
+      status: {type: string, enum: [open, succeeded, declined]}
+      open_for_ms: {$ref: Count}
+      gateway_operation: {type: string}
+      progress: {$ref: CallProgress}
+  CallProgress:
+    type: object
+    required: [activity, requests, outcome_unknown]
+    properties:
+      activity: {type: string, examples: [queued, paused, sending, searching, polling]}
+      requests: {type: integer}
+      outcome_unknown: {type: boolean}
+      last_result: {type: string, examples: [no_answer, error, throttled, pending]}
+      next_in_ms: {$ref: Count}
+  InspectedCheckouts:
+    type: object
+    required: [silent_shards, checkouts]
+    properties:
+      total: {$ref: Count}
+      silent_shards: {type: integer, description: "Shards that didn't answer, whose checkouts are missing here."}
+      checkouts: {type: array, items: {$ref: InspectedCheckout}}
+  Session:
+    type: object
+    required: [key, scope, cluster, node, sandbox, minor_digits]
+    properties:
+      key: {type: string, description: "The key's name."}
+      scope: {$ref: Scope}
+      cluster: {type: string}
+      node: {$ref: Id}
+      sandbox: {type: boolean}
+      minor_digits: {type: object, additionalProperties: {type: integer}, description: For currencies without two.}
+  Weather: {type: string, enum: [healthy, slow, flaky, outage]}
+  Sandbox:
+    type: object
+    required: [traffic_per_s, weather, nodes, stopped_nodes]
+    properties:
+      traffic_per_s: {type: integer}
+      weather: {$ref: Weather}
+      nodes: {type: array, items: {type: string}}
+      stopped_nodes: {type: array, items: {type: string}}
+  SandboxChange:
+    type: object
+    properties:
+      traffic_per_s: {type: integer, minimum: 0, maximum: 500}
+      weather: {$ref: Weather}
+      kill: {$ref: Id}
+      restart: {$ref: Id}
+  Surprise:
+    type: object
+    required: [kind]
+    properties:
+      kind: {type: string, enum: [chargeback, payout_return, breaks]}
+  Overview:
+    type: object
+    required: [at, books, paused, cluster, checkouts, requests, gateway, unknown_outcomes, outbox]
+    properties:
+      at: {$ref: Time}
+      books: {type: string, enum: [balanced, unbalanced, unknown]}
+      paused: {type: array, items: {$ref: IntakeKind}}
+      cluster: {$ref: ClusterOverview}
+      checkouts: {$ref: CheckoutsOverview}
+      requests: {$ref: RequestsOverview}
+      gateway: {$ref: GatewayOverview}
+      unknown_outcomes: {$ref: UnknownOutcomes}
+      outbox: {$ref: Outbox}
+  ClusterOverview:
+    type: object
+    properties:
+      nodes: {type: integer}
+      silent_nodes: {type: array, items: {type: string}}
+      shards: {type: integer}
+      leaderless_shards: {$ref: Count}
+      replicas_behind: {$ref: Count}
+  CheckoutsOverview:
+    type: object
+    properties:
+      open: {$ref: Count}
+      accepted_per_s: {type: number}
+      finished_per_s: {type: object, additionalProperties: {type: number}}
+  RequestsOverview:
+    type: object
+    properties:
+      per_s: {type: number}
+      refused_per_s: {type: number}
+      submit_ms: {$ref: Latency}
+      read_ms: {$ref: Latency}
+      refusals: {type: array, items: {$ref: Refusals}}
+  Refusals:
+    type: object
+    properties:
+      status: {type: integer}
+      cause: {type: string}
+      per_s: {type: number}
+  GatewayOverview:
+    type: object
+    properties:
+      health: {type: string, enum: [idle, healthy, degraded, down]}
+      open_calls: {$ref: Count}
+      calls_per_s: {type: number}
+      failed_per_s: {type: number}
+      results_per_s: {type: object, additionalProperties: {type: number}}
+      latency_ms: {$ref: Latency}
+  Latency:
+    type: object
+    properties:
+      p50: {type: number}
+      p99: {type: number}
+  UnknownOutcomes:
+    type: object
+    properties:
+      count: {$ref: Count}
+      oldest_ms: {$ref: Count}
+  Outbox:
+    type: object
+    properties:
+      entries: {$ref: Count}
+      lag_ms: {$ref: Count}

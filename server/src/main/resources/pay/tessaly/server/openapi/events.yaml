@@ -1,0 +1,61 @@
+calls:
+  GET /v1/events:
+    operationId: readEvents
+    summary: Every outcome, as a feed
+    description: With `after=now` it starts at the end.
+    query: [after, limit]
+    answers: {200: EventPage}
+  PUT /v1/webhooks/{id}:
+    operationId: putWebhook
+    summary: Send events from now on to an address, or change a webhook
+    description: Only this answer has the signing secret.
+    body: WebhookRequest
+    answers: {200: Webhook}
+  GET /v1/webhooks:
+    operationId: listWebhooks
+    summary: The webhooks, and how their deliveries are going
+    answers: {200: Webhooks}
+  DELETE /v1/webhooks/{id}:
+    operationId: removeWebhook
+    summary: Stop sending to a webhook
+    answers: {200: Webhook}
+
+schemas:
+  EventType: {type: string, examples: [checkout.completed, refund.succeeded, payout.returned, break.opened]}
+  Event:
+    type: object
+    required: [id, type, data]
+    properties:
+      id: {type: string, description: The same in every copy of the event.}
+      type: {$ref: EventType}
+      data: {type: object, description: 'A Checkout, Refund, Payout, LateFact or Break, as the type says.'}
+  EventPage:
+    type: object
+    required: [events, next, more]
+    properties:
+      events: {type: array, items: {$ref: Event}}
+      next: {type: string}
+      more: {type: boolean}
+  WebhookRequest:
+    type: object
+    required: [url]
+    properties:
+      url: {type: string, maxLength: 2000}
+      types: {type: array, minItems: 1, items: {$ref: EventType}, description: The default is all.}
+      secret: {type: string, description: whsec_ and then its bytes in base64. By default one is made.}
+  Webhook:
+    type: object
+    required: [id]
+    properties:
+      id: {$ref: Id}
+      url: {type: string}
+      types: {type: array, items: {$ref: EventType}}
+      created_at: {$ref: Time}
+      secret: {type: string}
+      behind_bytes: {$ref: Count}
+      problem: {type: string}
+  Webhooks:
+    type: object
+    required: [webhooks]
+    properties:
+      webhooks: {type: array, items: {$ref: Webhook}}

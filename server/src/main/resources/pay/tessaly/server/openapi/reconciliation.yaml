@@ -1,0 +1,108 @@
+calls:
+  GET /v1/reconciliation:
+    operationId: getReconciliation
+    summary: The gateway's and the ledger's totals
+    answers: {200: Reconciliation}
+  GET /v1/reconciliation/breaks:
+    operationId: listBreaks
+    summary: The differences between the gateway's record and the ledger
+    query: [after, limit]
+    parameters:
+      - {name: status, in: query, schema: {type: string, enum: [open, all]}}
+    answers: {200: BreakPage}
+  GET /v1/reconciliation/breaks/{id}:
+    operationId: getBreak
+    summary: Read a break
+    answers: {200: Break}
+  POST /v1/reconciliation/breaks/{id}/resolve:
+    operationId: resolveBreak
+    summary: Move a break's amount out of suspense
+    description: It can be repeated. 202 means that its entries are still on their way to the ledger.
+    body: BreakResolution
+    answers: {200: Break, 202: Break}
+  GET /v1/late-facts:
+    operationId: listLateFacts
+    summary: The chargebacks and returned payouts
+    query: [after, limit]
+    answers: {200: LateFactPage}
+
+schemas:
+  Reconciliation:
+    type: object
+    required: [totals_match, open_breaks, matched, in_flight, at_rest, currencies, feeds]
+    properties:
+      totals_match: {type: boolean}
+      open_breaks: {$ref: Count}
+      matched: {$ref: Count}
+      in_flight: {$ref: Count}
+      at_rest: {type: boolean, description: Whether nothing moved while this was read.}
+      lag_ms: {$ref: Count}
+      currencies: {type: array, items: {$ref: ReconciledTotals}}
+      feeds: {type: array, items: {$ref: SettlementFeed}}
+  ReconciledTotals:
+    type: object
+    required: [currency, gateway, ledger, clearing, suspense]
+    properties:
+      currency: {$ref: Currency}
+      gateway: {$ref: Total}
+      ledger: {$ref: Total}
+      clearing: {$ref: Total}
+      suspense: {$ref: Total}
+  SettlementFeed:
+    type: object
+    required: [position]
+    properties:
+      position: {$ref: Count}
+      problem: {type: string}
+  Break:
+    type: object
+    required: [id, status, version, cause, gateway_operation, type, found_at]
+    properties:
+      id: {$ref: Id}
+      status: {type: string, enum: [open, resolved]}
+      version: {$ref: Version}
+      cause: {type: string, examples: [missing_in_ledger, missing_at_gateway, duplicate, wrong_amount]}
+      gateway_operation: {type: string}
+      type: {type: string, enum: [capture, refund, payout, chargeback, payout_return]}
+      reference: {type: string}
+      checkout: {$ref: Id}
+      seller: {$ref: Id}
+      gateway: {$ref: Money}
+      ledger: {$ref: Money}
+      found_at: {$ref: Time}
+      resolution: {type: string, enum: [matched, write_off, seller]}
+      resolved_at: {$ref: Time}
+      note: {type: string}
+  BreakPage:
+    type: object
+    required: [breaks, more]
+    properties:
+      breaks: {type: array, items: {$ref: Break}}
+      more: {type: boolean}
+      next: {type: string}
+  BreakResolution:
+    type: object
+    required: [resolution, note]
+    properties:
+      resolution: {type: string, enum: [write_off, seller], description: Who bears or keeps the amount.}
+      note: {$ref: Reason}
+  LateFact:
+    type: object
+    required: [id, type, gateway_operation, parent, seller, currency, amount, booked_at]
+    properties:
+      id: {$ref: Id}
+      type: {type: string, enum: [chargeback, payout_return]}
+      gateway_operation: {type: string}
+      parent: {type: string, description: "The gateway's id of the capture or payout."}
+      checkout: {$ref: Id}
+      seller: {$ref: Id}
+      currency: {$ref: Currency}
+      amount: {$ref: Amount}
+      booked_at: {$ref: Time}
+  LateFactPage:
+    type: object
+    required: [late_facts, more]
+    properties:
+      late_facts: {type: array, items: {$ref: LateFact}}
+      more: {type: boolean}
+      next: {type: string}
