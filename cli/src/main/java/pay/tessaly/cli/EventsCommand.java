@@ -1,21 +1,16 @@
 package pay.tessaly.cli;
 
-import java.time.Duration;
+import static pay.tessaly.cli.Output.OUT;
+
 import java.util.concurrent.Callable;
-import pay.tessaly.cli.local.AdminClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "events",
-        description =
-                "Print events, one JSON object a line, and then on standard error the cursor to go on from. Needs a key in TPAY_ADMIN_KEY.")
-final class EventsCommand implements Callable<Integer> {
-    private static final Duration POLL = Duration.ofMillis(500);
-
-    @Mixin
-    private NodeAccess access;
+        description = "Print events, one JSON object a line, and then on standard error the cursor to go on from.")
+final class EventsCommand extends RemoteCommand implements Callable<Integer> {
+    private static final int PAGE_EVENTS = 1000;
 
     @Option(
             names = "--after",
@@ -28,17 +23,13 @@ final class EventsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        AdminClient node = access.client();
-        try {
-            do {
-                after = Pages.forEach(node, "/v1/events?limit=1000", after, "events", System.out::println);
-                if (follow) {
-                    Thread.sleep(POLL);
-                }
-            } while (follow && !System.out.checkError());
-        } finally {
-            System.err.println("next: " + after);
+        while (true) {
+            after = remote().follow("/v1/events", after, PAGE_EVENTS, "events", OUT::println);
+            if (!follow || OUT.checkError()) {
+                System.err.println("next: " + after);
+                return 0;
+            }
+            Thread.sleep(Remote.POLL);
         }
-        return 0;
     }
 }

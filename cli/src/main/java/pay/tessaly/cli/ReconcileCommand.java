@@ -1,46 +1,38 @@
 package pay.tessaly.cli;
 
+import static pay.tessaly.cli.Output.OUT;
+import static pay.tessaly.cli.Remote.fields;
+
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cli.local.AdminClient;
-import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.settlement.FileCheck;
 import pay.tessaly.cli.settlement.SettlementFile;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "reconcile",
         description = {
             "Print the gateway's and the ledger's totals, and the open breaks. Exits 0 only if the totals match and no break is open.",
-            "With a settlement file, also compare that with the journal. Needs a key in TPAY_ADMIN_KEY."
+            "With a settlement file, also compare that with the journal."
         })
-final class ReconcileCommand implements Callable<Integer> {
-    private static final Duration POLL = Duration.ofMillis(250);
+final class ReconcileCommand extends RemoteCommand implements Callable<Integer> {
     private static final int MAX_BREAKS_SHOWN = 100;
-    private static final String TOTALS = "%-8s  %18s  %18s  %18s  %14s%n";
-    private static final String FILE_TOTALS = "%-8s  %18s  %18s%n";
-    private static final String FILE_ROW = "%-18s  %-32s  %8s  %18s  %18s%n";
-
-    @Mixin
-    private NodeAccess access;
+    private static final int JOURNAL_PAGE_ENTRIES = 10_000;
 
     @Parameters(
             arity = "0..1",
@@ -56,11 +48,11 @@ final class ReconcileCommand implements Callable<Integer> {
     private Instant from = Instant.MIN;
 
     @Option(
-            names = "--to",
+            names = "--before",
             paramLabel = "TIME",
             converter = Time.class,
-            description = "Nor what was posted at this time or later.")
-    private Instant to = Instant.MAX;
+            description = "Nor what was posted on this date, at this time, or later.")
+    private Instant before = Instant.MAX;
 
     @Option(
             names = "--wait",
@@ -83,121 +75,112 @@ final class ReconcileCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
-        AdminClient node = access.client();
         FileCheck check = new FileCheck();
         if (file != null) {
             SettlementFile.read(file, check::addRow);
         }
-        boolean clean = checkFeed(node);
+        ObjectNode report = awaitPresent();
+        report.set(
+                "breaks",
+                remote().get("/v1/reconciliation/breaks", fields("limit", MAX_BREAKS_SHOWN))
+                        .path("breaks"));
         if (file != null) {
-            clean &= checkFile(node, check);
+            report.set("file", compare(check));
         }
-        System.out.println(clean ? "Reconciled." : "NOT reconciled.");
+        boolean clean = report.path("current").asBoolean()
+                && report.path("totals_match").asBoolean()
+                && report.path("open_breaks").asLong() == 0
+                && report.path("breaks").isEmpty()
+                && report.at("/file/differences").isEmpty();
+        if (output.isJson()) {
+            output.object(report.put("reconciled", clean));
+        } else {
+            print(report);
+            OUT.println(clean ? "Reconciled." : "NOT reconciled.");
+        }
         return clean ? 0 : 1;
     }
 
     /** Waits until all that happened before the command began has been looked at. */
-    private boolean checkFeed(AdminClient node) throws InterruptedException {
+    private ObjectNode awaitPresent() throws InterruptedException {
         long startNs = System.nanoTime();
-        JsonNode status;
-        boolean current;
         while (true) {
             long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
-            AdminClient.Answer answer = node.get("/v1/reconciliation");
-            boolean outOfTime = elapsedMs >= waitSeconds * 1000L;
-            if (!answer.isOk() && (outOfTime || answer.status() == 0 || !answer.isRetriable())) {
-                throw new CommandFailure(answer.detail());
+            ObjectNode status = remote().get("/v1/reconciliation").asObject();
+            boolean current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs;
+            if (current || elapsedMs >= waitSeconds * 1000L) {
+                return status.put("current", current);
             }
-            status = answer.json();
-            current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs;
-            if (current || outOfTime) {
-                break;
-            }
-            Thread.sleep(POLL);
-        }
-        print(status);
-        if (!current) {
-            System.out.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");
-        }
-        long open = status.path("open_breaks").asLong();
-        if (open > 0) {
-            System.out.printf(BreaksCommand.ROW, (Object[]) BreaksCommand.HEADER);
-            node.require("GET", "/v1/reconciliation/breaks?limit=" + MAX_BREAKS_SHOWN, "")
-                    .path("breaks")
-                    .forEach(BreaksCommand::print);
-        }
-        if (open > MAX_BREAKS_SHOWN) {
-            System.out.println("'tpay breaks list' shows the rest.");
-        }
-        return current && open == 0 && status.path("totals_match").asBoolean();
-    }
-
-    private static void print(JsonNode status) {
-        System.out.printf(TOTALS, "CURRENCY", "GATEWAY", "LEDGER", "CLEARING NOW", "SUSPENSE");
-        for (JsonNode row : status.path("currencies")) {
-            System.out.printf(
-                    TOTALS,
-                    row.path("currency").asString(),
-                    row.path("gateway"),
-                    row.path("ledger"),
-                    row.path("clearing"),
-                    row.path("suspense"));
-        }
-        System.out.printf(
-                "The totals %s. Operations matched: %s. In flight: %s. Open breaks: %s.%n",
-                status.path("totals_match").asBoolean() ? "match" : "DIFFER",
-                status.path("matched"),
-                status.path("in_flight"),
-                status.path("open_breaks"));
-        for (JsonNode feed : status.path("feeds")) {
-            if (feed.has("problem")) {
-                System.out.println("The last read of a settlement feed failed: "
-                        + feed.path("problem").asString());
-            }
+            Thread.sleep(Remote.POLL);
         }
     }
 
-    private boolean checkFile(AdminClient node, FileCheck check) throws InterruptedException {
-        Consumer<JsonNode> add = entry -> check.addEntry(entry, from, to);
-        String journal = "/v1/journal?limit=10000";
-        String next = Pages.forEach(node, journal, "", "entries", add);
-        check.excuseWorkInFlight(node);
+    private JsonNode compare(FileCheck check) throws InterruptedException {
+        String next = remote().follow(
+                        "/v1/journal",
+                        "",
+                        JOURNAL_PAGE_ENTRIES,
+                        "entries",
+                        entry -> check.addEntry(entry, from, before));
+        for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
+            if (Set.of("pending", "authorized", "compensating").contains(statusOf(saga.getValue()))) {
+                check.excuse(saga.getKey());
+            }
+        }
         // A saga that ended after its shard was read has its entries there by now.
-        Pages.forEach(node, journal, next, "entries", entry -> check.addEntry(entry, Instant.MAX, Instant.MAX));
-        Map<String, BigInteger> inFile = check.fileTotals();
-        Map<String, BigInteger> inLedger = check.ledgerTotals();
-        System.out.printf("%n" + FILE_TOTALS, "CURRENCY", "FILE", "LEDGER");
-        Stream.concat(inFile.keySet().stream(), inLedger.keySet().stream())
-                .distinct()
-                .sorted()
-                .forEach(currency -> System.out.printf(
-                        FILE_TOTALS,
-                        currency,
-                        inFile.getOrDefault(currency, BigInteger.ZERO),
-                        inLedger.getOrDefault(currency, BigInteger.ZERO)));
-        List<FileCheck.Difference> differences = check.differences();
-        System.out.printf(
-                "Differences with the file: %d. Its operations in flight: %d.%n", differences.size(), check.inFlight());
-        if (!differences.isEmpty()) {
-            System.out.printf(FILE_ROW, "CAUSE", "OPERATION", "LINE", "FILE", "LEDGER");
-        }
-        for (FileCheck.Difference each : differences) {
-            System.out.printf(
-                    FILE_ROW,
-                    each.cause(),
-                    each.operation(),
-                    each.line() == 0 ? "-" : each.line(),
-                    amounts(each.inFile()),
-                    amounts(each.inLedger()));
-        }
-        return differences.isEmpty();
+        remote().follow(
+                        "/v1/journal",
+                        next,
+                        JOURNAL_PAGE_ENTRIES,
+                        "entries",
+                        entry -> check.addEntry(entry, Instant.MAX, Instant.MAX));
+        return JsonMapper.shared()
+                .valueToTree(fields(
+                        "currencies",
+                        check.totals(),
+                        "in_flight",
+                        check.inFlight(),
+                        "differences",
+                        check.differences()));
     }
 
-    private static String amounts(Map<String, Long> side) {
-        return side.isEmpty()
-                ? "-"
-                : side.entrySet().stream()
-                        .map(each -> each.getValue() + " " + each.getKey())
-                        .collect(Collectors.joining(", "));
+    private String statusOf(String saga) throws InterruptedException {
+        return remote().find(saga).path("status").asString("");
+    }
+
+    private void print(JsonNode report) {
+        if (!report.path("currencies").isEmpty()) {
+            output.list(report.path("currencies"));
+        }
+        OUT.printf(
+                "The totals %s. Operations matched: %s. In flight: %s. Open breaks: %s.%n",
+                report.path("totals_match").asBoolean() ? "match" : "DIFFER",
+                report.path("matched"),
+                report.path("in_flight"),
+                report.path("open_breaks"));
+        if (!report.path("current").asBoolean()) {
+            OUT.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");
+            report.path("feeds")
+                    .findValuesAsString("problem")
+                    .forEach(problem -> OUT.println("The last read of a settlement feed failed: " + problem));
+        }
+        if (!report.path("breaks").isEmpty()) {
+            OUT.println();
+            output.list(report.path("breaks"), BreaksCommand.COLUMNS);
+        }
+        if (report.path("open_breaks").asLong() > MAX_BREAKS_SHOWN) {
+            OUT.println("`tpay breaks list` shows the rest.");
+        }
+        JsonNode compared = report.path("file");
+        if (!compared.isMissingNode()) {
+            OUT.println();
+            output.list(compared.path("currencies"), "currency", "file", "ledger");
+            OUT.printf(
+                    "Differences with the file: %d. Its operations in flight: %s.%n",
+                    compared.path("differences").size(), compared.path("in_flight"));
+            if (!compared.path("differences").isEmpty()) {
+                output.list(compared.path("differences"), "cause", "operation", "line", "file", "ledger");
+            }
+        }
     }
 }

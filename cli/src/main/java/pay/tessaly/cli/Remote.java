@@ -17,6 +17,7 @@ import pay.tessaly.client.Wait;
 import pay.tessaly.http.Trust;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** A command's calls to a running cluster. They ride out a failover, and any error ends the command with its cause. */
 record Remote(Connection connection) {
@@ -83,6 +84,33 @@ record Remote(Connection connection) {
             }
             paged.put("after", cursor);
         }
+    }
+
+    /** Reads a feed, whose cursor stays valid at its end, for as long as it has more. Returns the cursor. */
+    String follow(String path, String after, int limit, String name, Consumer<JsonNode> each)
+            throws InterruptedException {
+        String next = after;
+        JsonNode page;
+        do {
+            page = get(path, fields("after", next, "limit", limit));
+            page.path(name).forEach(each);
+            next = page.path("next").asString();
+        } while (page.path("more").asBoolean());
+        return next;
+    }
+
+    /** Like {@link #get}, but what doesn't exist reads as missing. */
+    JsonNode find(String path) throws InterruptedException {
+        return explaining(() -> {
+            try {
+                return connection.send("GET", path, "").json();
+            } catch (TessalyException.Rejected rejected) {
+                if (rejected.status() == 404) {
+                    return MissingNode.getInstance();
+                }
+                throw rejected;
+            }
+        });
     }
 
     Reply send(String method, String target, String body) throws InterruptedException {

@@ -2,16 +2,15 @@ package pay.tessaly.cli.settlement;
 
 import java.math.BigInteger;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import pay.tessaly.cli.local.AdminClient;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a settlement file with the journal's postings to the clearing account, operation by operation. It books nothing. */
@@ -19,9 +18,14 @@ public final class FileCheck {
     private static final String CLEARING = "gateway:clearing";
     private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]+):[0-9]+");
 
-    /** @param line the operation's last line in the file, or 0 */
+    /** @param line the operation's last line in the file */
     public record Difference(
-            String cause, String operation, long line, Map<String, Long> inFile, Map<String, Long> inLedger) {}
+            String cause, String operation, @Nullable Long line, List<Money> file, List<Money> ledger) {}
+
+    /** Negative if it leaves the gateway. */
+    public record Money(String currency, long amount) {}
+
+    public record Total(String currency, BigInteger file, BigInteger ledger) {}
 
     /** What each side has for one operation, by currency. */
     private static final class Sides {
@@ -33,7 +37,7 @@ public final class FileCheck {
     }
 
     private final Map<String, Sides> byOperation = new LinkedHashMap<>();
-    private final Set<String> inFlight = new HashSet<>();
+    private int inFlight;
 
     public void addRow(SettlementFile.Row row) {
         Sides sides = byOperation.computeIfAbsent(row.id(), _ -> new Sides());
@@ -43,12 +47,19 @@ public final class FileCheck {
         sides.reference = row.reference();
     }
 
-    /** Call it after the last row. An entry outside the period counts only if the file has its operation. */
-    public void addEntry(JsonNode entry, Instant from, Instant to) {
+    /**
+     * Call it after the last row. An entry outside the period counts only if its operation is known already, and so does a
+     * break's, which is posted later than its operation.
+     */
+    public void addEntry(JsonNode entry, Instant from, Instant before) {
         String operation = entry.path("gateway_operation").asString("");
+        if (operation.isEmpty()) {
+            return;
+        }
+        Instant posted = Instant.parse(entry.path("posted_at").asString());
+        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !entry.has("break");
         for (JsonNode posting : entry.path("postings")) {
-            if (posting.path("account").asString().equals(CLEARING)
-                    && (byOperation.containsKey(operation) || isWithin(entry, from, to))) {
+            if (posting.path("account").asString().equals(CLEARING) && (due || byOperation.containsKey(operation))) {
                 add(
                         byOperation.computeIfAbsent(operation, _ -> new Sides()).inLedger,
                         entry.path("currency").asString(),
@@ -57,69 +68,73 @@ public final class FileCheck {
         }
     }
 
-    /** A break's entries are posted later than their operation, so they may lie in a period that it doesn't. */
-    private static boolean isWithin(JsonNode entry, Instant from, Instant to) {
-        Instant posted = Instant.parse(entry.path("posted_at").asString());
-        return !posted.isBefore(from) && posted.isBefore(to) && !entry.has("break");
-    }
-
     private static void add(Map<String, Long> side, String currency, long amount) {
-        side.compute(currency, (_, before) -> {
-            long sum = (before == null ? 0 : before) + amount;
+        side.compute(currency, (_, earlier) -> {
+            long sum = (earlier == null ? 0 : earlier) + amount;
             return sum == 0 ? null : sum;
         });
     }
 
-    /** Leaves out the rows whose saga is still open, since their entries are yet to come. */
-    public void excuseWorkInFlight(AdminClient node) throws InterruptedException {
-        for (Map.Entry<String, Sides> each : byOperation.entrySet()) {
-            Matcher reference = OWN_REFERENCE.matcher(each.getValue().reference);
-            if (each.getValue().inLedger.isEmpty() && reference.matches()) {
-                String path = switch (reference.group(1)) {
-                    case "p" -> "/v1/sellers/" + reference.group(2) + "/payouts/" + reference.group(3);
-                    case "r" -> "/v1/checkouts/" + reference.group(2) + "/refunds/" + reference.group(3);
-                    default -> "/v1/checkouts/" + reference.group(2);
-                };
-                String status = node.get(path).json().path("status").asString("");
-                if (Set.of("pending", "authorized", "compensating").contains(status)) {
-                    inFlight.add(each.getKey());
-                }
+    /** For each operation that the journal lacks, the API's path of the saga that its reference names. */
+    public Map<String, String> unpostedSagas() {
+        Map<String, String> paths = new LinkedHashMap<>();
+        byOperation.forEach((operation, sides) -> {
+            Matcher reference = OWN_REFERENCE.matcher(sides.reference);
+            if (sides.inLedger.isEmpty() && reference.matches()) {
+                paths.put(
+                        operation,
+                        reference.replaceFirst(
+                                switch (reference.group(1)) {
+                                    case "p" -> "/v1/sellers/$2/payouts/$3";
+                                    case "r" -> "/v1/checkouts/$2/refunds/$3";
+                                    default -> "/v1/checkouts/$2";
+                                }));
             }
-        }
-        byOperation.keySet().removeAll(inFlight);
+        });
+        return paths;
+    }
+
+    /** Leaves out an operation whose saga is still open, since its entries are yet to come. */
+    public void excuse(String operation) {
+        byOperation.remove(operation);
+        inFlight++;
     }
 
     public int inFlight() {
-        return inFlight.size();
+        return inFlight;
     }
 
-    public Map<String, BigInteger> fileTotals() {
-        return totals(sides -> sides.inFile);
-    }
-
-    public Map<String, BigInteger> ledgerTotals() {
-        return totals(sides -> sides.inLedger);
-    }
-
-    private Map<String, BigInteger> totals(Function<Sides, Map<String, Long>> side) {
-        Map<String, BigInteger> totals = new TreeMap<>();
-        byOperation
-                .values()
-                .forEach(sides -> side.apply(sides)
-                        .forEach((currency, amount) ->
-                                totals.merge(currency, BigInteger.valueOf(amount), BigInteger::add)));
-        return totals;
+    public List<Total> totals() {
+        Map<String, Total> totals = new TreeMap<>();
+        BinaryOperator<Total> sum =
+                (one, other) -> new Total(one.currency, one.file.add(other.file), one.ledger.add(other.ledger));
+        for (Sides sides : byOperation.values()) {
+            sides.inFile.forEach((currency, amount) ->
+                    totals.merge(currency, new Total(currency, BigInteger.valueOf(amount), BigInteger.ZERO), sum));
+            sides.inLedger.forEach((currency, amount) ->
+                    totals.merge(currency, new Total(currency, BigInteger.ZERO, BigInteger.valueOf(amount)), sum));
+        }
+        return List.copyOf(totals.values());
     }
 
     public List<Difference> differences() {
-        return byOperation.entrySet().stream()
-                .filter(each -> !each.getValue().inFile.equals(each.getValue().inLedger))
-                .map(each -> new Difference(
-                        cause(each.getValue()),
-                        each.getKey(),
-                        each.getValue().line,
-                        each.getValue().inFile,
-                        each.getValue().inLedger))
+        List<Difference> found = new ArrayList<>();
+        byOperation.forEach((operation, sides) -> {
+            if (!sides.inFile.equals(sides.inLedger)) {
+                found.add(new Difference(
+                        cause(sides),
+                        operation,
+                        sides.rows == 0 ? null : sides.line,
+                        money(sides.inFile),
+                        money(sides.inLedger)));
+            }
+        });
+        return found;
+    }
+
+    private static List<Money> money(Map<String, Long> side) {
+        return side.entrySet().stream()
+                .map(each -> new Money(each.getKey(), each.getValue()))
                 .toList();
     }
 

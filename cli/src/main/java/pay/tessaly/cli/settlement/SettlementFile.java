@@ -46,7 +46,6 @@ public final class SettlementFile {
                     .detectBomHeader(true)
                     .allowExtraFields(true)
                     .allowMissingFields(true)
-                    .allowExtraCharsAfterClosingQuote(true)
                     .trimWhitespacesAroundQuotes(true)
                     .ofCsvRecord(file)) {
                 Iterator<CsvRecord> records = reader.iterator();

@@ -31,11 +31,11 @@ final class FeedReader {
     private static final int PAGE_ROWS = 10_000;
 
     /** About 1 MB each. */
-    private static final int MAX_PAGES = 128;
+    private static final int MAX_PAGES = 160;
 
     private static final long UNUSED_PAGE_MS = 15_000;
 
-    private static final int MAX_PAGES_AHEAD = 24;
+    private static final int MAX_PAGES_AHEAD = 64;
     private static final int MAX_SLICE_BYTES = 512 << 10;
 
     /** Parsed in one turn of the lane, which takes about a millisecond. */

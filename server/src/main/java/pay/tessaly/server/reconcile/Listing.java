@@ -58,8 +58,7 @@ record Listing<T>(
         List<T> page = found.subList(0, Math.min(limit, found.size()));
         exchange.json(200, json -> {
             Json.objects(json, name, page, each -> view.accept(each, json));
-            Json.optional(json, "next", page.isEmpty() ? "" : id.apply(page.getLast()));
-            json.writeBooleanProperty("more", found.size() > limit);
+            Json.optional(json, "next", found.size() > limit ? id.apply(page.getLast()) : "");
         });
     }
 }

@@ -212,7 +212,8 @@ final class Matching {
         if (marks.size() < MAX_MARKS) {
             marks.add(new Mark(nowMs, archive.end()));
         }
-        judgeRecords(completeMs);
+        // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
+judgeRecords(recordAtByFingerprint.size() < MAX_WAITING_RECORDS ? rowsJudgedMs : completeMs);
         rows.age(nowMs - STRAGGLE_AFTER_MS, scanned);
         leftInRound = rows.queuedStragglers();
         roundCoversMs = Math.min(completeMs, rows.agedUpToMs());

@@ -78,12 +78,12 @@ final class Trade {
         return open == 0 ? "" : open + " payments aren't final";
     }
 
-    /** Every item of a list that has {@code next} and {@code more}. The target ends with {@code after=}. */
+    /** Every item of a list or a feed. The target ends with {@code after=}. */
     static List<JsonNode> readAll(World world, String target, String after, String field) {
         List<JsonNode> items = new ArrayList<>();
         JsonNode page = world.client().get(target + after);
         page.path(field).forEach(items::add);
-        if (page.path("more").asBoolean()) {
+        if (page.path("more").asBoolean(page.has("next"))) {
             items.addAll(readAll(world, target, page.path("next").asString(), field));
         }
         return items;

@@ -1,0 +1,117 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes, with the calls that the tests of reconciliation and events make. Single quotes in a body stand for double ones. */
+final class Market implements Closeable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    final Secrets secrets = Secrets.fresh();
+    final LocalCluster cluster;
+    final Path folder;
+
+    Market(Path folder) throws IOException, InterruptedException {
+        this.folder = folder;
+        cluster = new LocalCluster(LocalCluster.Spec.plain(folder, Ports.random(3), secrets));
+        cluster.start();
+    }
+
+    /** Each seller has a leg of 1000. */
+    void sell(String id, String currency, String... sellers) throws InterruptedException {
+        String legs = Stream.of(sellers)
+                .map(seller -> "{'seller':'" + seller + "','amount':1000}")
+                .collect(Collectors.joining(","));
+        String order = "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
+        assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order)
+                        .path("status")
+                        .asString())
+                .isEqualTo("completed");
+    }
+
+    long balance(String account, String currency) throws InterruptedException {
+        return get("/v1/accounts/" + account + "?currency=" + currency)
+                .path("balance")
+                .asLong();
+    }
+
+    AdminClient gateway() {
+        return new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey());
+    }
+
+    JsonNode simulate(String method, String target, String body) throws InterruptedException {
+        AdminClient.Answer answer = gateway().send(method, target, body.replace('\'', '"'));
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        return answer.json();
+    }
+
+    /** Kills one of the nodes that the tests don't call, and starts it again. */
+    void crash(int node) {
+        cluster.nodes().get(node).process().kill();
+        cluster.nodes().get(node).process().start();
+    }
+
+    String tpay(int status, String... arguments) throws IOException, InterruptedException {
+        String[] all = Stream.concat(
+                        Stream.of(arguments),
+                        Stream.of("--url=" + cluster.nodeUrls().getFirst()))
+                .toArray(String[]::new);
+        return Tpay.start(folder, Map.of(Secrets.ADMIN_KEY_VARIABLE, secrets.adminKey()), all)
+                .expectExit(status);
+    }
+
+    JsonNode await(String target, Predicate<JsonNode> condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        for (JsonNode answer = get(target); ; answer = get(target)) {
+            if (condition.test(answer)) {
+                return answer;
+            }
+            assertThat(System.nanoTime()).as("still %s", answer).isLessThan(deadlineNanos);
+            Thread.sleep(100);
+        }
+    }
+
+    JsonNode get(String target) throws InterruptedException {
+        return call("GET", target, "");
+    }
+
+    JsonNode call(String method, String target, String body) throws InterruptedException {
+        AdminClient.Answer answer = send(method, target, body);
+        assertThat(answer.status()).as(answer.text()).isBetween(200, 202);
+        return answer.json();
+    }
+
+    /** Repeats the call through a failover, as a client should. */
+    AdminClient.Answer send(String method, String target, String body) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            AdminClient.Answer answer =
+                    cluster.admin(cluster.nodes().getFirst()).send(method, target, body.replace('\'', '"'));
+            if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
+                return answer;
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        List<String> crashes = cluster.crashes();
+        cluster.close();
+        assertThat(crashes).isEmpty();
+    }
+}

@@ -1,0 +1,81 @@
+package pay.tessaly.cli.settlement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cli.local.CommandFailure;
+
+class SettlementFileTest {
+    private static final String HEADER = "id,type,currency,amount\n";
+
+    @TempDir
+    private Path folder;
+
+    private List<String> read(String text, Charset charset) throws IOException {
+        List<String> rows = new ArrayList<>();
+        SettlementFile.read(
+                Files.write(folder.resolve("s.csv"), text.getBytes(charset)),
+                row -> rows.add(row.id() + ' ' + row.net() + ' ' + row.currency()));
+        return rows;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "seq,id,type,reference,parent,currency,amount,created_at\n1,op_a,capture,r,,USD,2599,x\n2,op_b,payout_return,r,p,EUR,5,x\n",
+                "\uFEFFAmount;Type;ID;Currency\r\n2.599,00;Capture;op_a;usd\r\n;;;\r\n5,00;Payout return;op_b;EUR\r\n2.604;;;\r\n",
+                "sep=;\nSettlements, March\n\n;id;type;currency;amount\n;'op_a;capture;USD;2\u00a0599\n;op_b;payout_return;EUR;5\n;Total;;;2604\n",
+                "id\ttype\tcurrency\tamount\t\n op_a \tcapture\tUSD\t\"2,599\"\nid\ttype\tcurrency\tamount\nop_b\tpayout_return\tEUR\t5.0"
+            })
+    void readsWhatSpreadsheetsSave(String text) throws IOException {
+        assertThat(read(text, UTF_8)).containsExactly("op_a 2599 USD", "op_b 5 EUR");
+    }
+
+    @Test
+    void readsUnicodeText() throws IOException {
+        assertThat(read(HEADER + "op_a,refund,USD,7\n", Charset.forName("x-UTF-16LE-BOM")))
+                .containsExactly("op_a -7 USD");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1200", "-1200", "\"(1,200)\"", "1200-"})
+    void moneyGoingOutMayBeNegative(String amount) throws IOException {
+        assertThat(read(HEADER + "op_a,payout,USD," + amount, UTF_8)).containsExactly("op_a -1200 USD");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            op_a,capture,USD,25.99 | line 2: the amount is '25.99'
+            op_a,capture,USD,1.2E+11 | line 2: the amount is '1.2E+11'
+            op_a,capture,USD,-5 | line 2: the amount is '-5'
+            op_a,capture,USD, | line 2: the amount is ''
+            op_a,capture,USD,2,599 | line 2 has more cells
+            op_a,fee,USD,5 | line 2: the type is 'fee'
+            op_a,,USD,5 | line 2: the type is ''
+            ,capture,USD,5 | line 2: the id is ''
+            op_a,capture,$,5 | line 2: the currency is '$'
+            """)
+    void aDoubtfulRowIsNamedAndNeverGuessed(String row, String message) {
+        assertThatThrownBy(() -> read(HEADER + row, UTF_8))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageStartingWith(message);
+    }
+
+    @Test
+    void aFileWithoutTheColumnsIsRefused() {
+        assertThatThrownBy(() -> read("id,amount\nop_a,5\n", UTF_8))
+                .hasMessageContaining("no header row with the columns");
+    }
+}
