@@ -213,7 +213,7 @@ final class Matching {
             marks.add(new Mark(nowMs, archive.end()));
         }
         // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
-judgeRecords(recordAtByFingerprint.size() < MAX_WAITING_RECORDS ? rowsJudgedMs : completeMs);
+        judgeRecords(recordAtByFingerprint.size() < MAX_WAITING_RECORDS ? rowsJudgedMs : completeMs);
         rows.age(nowMs - STRAGGLE_AFTER_MS, scanned);
         leftInRound = rows.queuedStragglers();
         roundCoversMs = Math.min(completeMs, rows.agedUpToMs());

@@ -75,10 +75,9 @@ schemas:
       note: {type: string}
   BreakPage:
     type: object
-    required: [breaks, more]
+    required: [breaks]
     properties:
       breaks: {type: array, items: {$ref: Break}}
-      more: {type: boolean}
       next: {type: string}
   BreakResolution:
     type: object
@@ -101,8 +100,7 @@ schemas:
       booked_at: {$ref: Time}
   LateFactPage:
     type: object
-    required: [late_facts, more]
+    required: [late_facts]
     properties:
       late_facts: {type: array, items: {$ref: LateFact}}
-      more: {type: boolean}
       next: {type: string}
