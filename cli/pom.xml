@@ -116,6 +116,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- A test class runs a cluster, so one more runs at a time for about every five cores. -->
+          <forkCount>0.19C</forkCount>
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <tpay.launcher>${maven.multiModuleProjectDirectory}/tpay</tpay.launcher>
             <openapi.generator>${project.build.directory}/generator</openapi.generator>

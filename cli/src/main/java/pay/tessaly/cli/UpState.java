@@ -32,11 +32,12 @@ record UpState(int version, Ports ports, Secrets secrets) {
     }
 
     static UpState loadOrCreate(Path folder) throws IOException {
-        Path file = folder.resolve(FILE_NAME);
-        if (Files.exists(file)) {
-            return load(file);
-        }
-        UpState state = new UpState(VERSION, Ports.usual(Shape.SMALLEST.nodes()), Secrets.fresh());
+        Optional<UpState> saved = find(folder);
+        return saved.isPresent() ? saved.get() : create(folder, Ports.usual(Shape.SMALLEST.nodes()));
+    }
+
+    static UpState create(Path folder, Ports ports) throws IOException {
+        UpState state = new UpState(VERSION, ports, Secrets.fresh());
         Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Path draft = Files.createTempFile(
@@ -46,7 +47,7 @@ record UpState(int version, Ports ports, Secrets secrets) {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(
                 draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(state), StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(draft, folder.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
         return state;
     }
 

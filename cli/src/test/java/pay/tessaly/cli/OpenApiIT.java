@@ -51,7 +51,7 @@ class OpenApiIT {
     @BeforeAll
     void start(@TempDir Path temporary) throws IOException, InterruptedException {
         folder = temporary;
-        up = Tpay.start(folder, "up");
+        up = Tpay.up(folder);
         url = up.await("Nodes: +(\\S+)\\s");
         key = up.await("Key: +(\\S+)\\s");
         node = new AdminClient(URI.create(url), key);

@@ -41,7 +41,7 @@ class PaymentCommandsIT {
     @BeforeAll
     void start(@TempDir Path temporary) throws IOException, InterruptedException {
         folder = temporary;
-        up = Tpay.start(folder, "up");
+        up = Tpay.up(folder);
         urls = up.await("export TPAY_URL=(\\S+)\\s");
         key = up.await("export TPAY_KEY=(\\S+)\\s");
     }

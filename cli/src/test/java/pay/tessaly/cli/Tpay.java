@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import pay.tessaly.cli.local.Ports;
 
 /** A command run through the launcher, as a user would run it. */
 record Tpay(Process process, Path log) implements AutoCloseable {
@@ -38,6 +39,12 @@ record Tpay(Process process, Path log) implements AutoCloseable {
 
     static Tpay start(Path folder, String... arguments) throws IOException {
         return start(folder, Map.of(), arguments);
+    }
+
+    /** On ports of its own, since test classes run side by side and would all pick the usual ones at once. */
+    static Tpay up(Path folder) throws IOException {
+        UpState.create(folder.resolve(UpState.USUAL_FOLDER), Ports.random(3));
+        return start(folder, "up");
     }
 
     static String workload(String name) {
