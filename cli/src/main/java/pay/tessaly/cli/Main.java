@@ -44,6 +44,8 @@ import picocli.CommandLine.ScopeType;
             LateFactsCommand.class,
             EventsCommand.class,
             WebhooksCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             KeysCommand.class,
             RotateWebhookSecretCommand.class,
             IntakeCommand.Pause.class,

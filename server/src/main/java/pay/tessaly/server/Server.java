@@ -30,6 +30,7 @@ import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.EventFeed;
 import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.events.WebhookRoutes;
+import pay.tessaly.server.backup.BackupRoutes;
 import pay.tessaly.server.finance.AdjustmentRoutes;
 import pay.tessaly.server.finance.HoldRoutes;
 import pay.tessaly.server.finance.RunRoutes;
@@ -91,6 +92,7 @@ public final class Server {
         routes.add(callbackSecrets.route());
         routes.addAll(KeyRoutes.ALL);
         routes.addAll(IntakeRoutes.ALL);
+        routes.addAll(BackupRoutes.ALL);
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.addAll(RunRoutes.ALL);

@@ -109,6 +109,12 @@ public final class Directory implements Service {
         }
     }
 
+    static byte[] imageOf(Placement placement) {
+        Encoder image = new Encoder();
+        placement.write(image);
+        return image.list(List.<Long>of(), (id, to) -> to.number(id)).toBytes();
+    }
+
     @Override
     public void load(Decoder image) {
         adopt(Placement.read(image));

@@ -156,9 +156,7 @@ public final class Membership {
         }
         editions.add(placement);
         worker.execute(() -> {
-            Encoder saved = new Encoder().text(self.name());
-            placement.write(saved);
-            Format.NODE.write(disk, FILE, saved);
+            save(disk, self.name(), placement);
             lane.loop().execute(() -> {
                 boolean first = !lane.view().hasPlacement();
                 lane.view().adopt(placement);
@@ -184,5 +182,11 @@ public final class Membership {
 
     private void send(String address, Encodable gossip) {
         lane.mail().send(address, Letter.Type.GOSSIP, 0, gossip);
+    }
+
+    static void save(Disk disk, String node, Placement placement) {
+        Encoder saved = new Encoder().text(node);
+        placement.write(saved);
+        Format.NODE.write(disk, FILE, saved);
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.io;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,20 +38,30 @@ public final class FileDisk implements Disk {
     private final Path root;
     private final FileStore volume;
 
-    @SuppressWarnings("UnusedVariable") // The lock lasts only as long as something refers to it.
-    private final FileLock lock;
+    /** Null if the folder is only read. */
+    private final @Nullable FileLock lock;
 
     private volatile long freeBytes;
     private volatile long freeBytesAtNs = System.nanoTime() - 2 * SECOND_NS;
 
     public FileDisk(Path folder) {
+        this(folder, true);
+    }
+
+    /** Takes no lock and makes no file, so the folder may be on a read-only volume. */
+    public static FileDisk readOnly(Path folder) {
+        return new FileDisk(folder, false);
+    }
+
+    private FileDisk(Path folder, boolean writable) {
         root = folder.toAbsolutePath();
         makeFolders(root);
         volume = io(() -> Files.getFileStore(root));
-        FileLock taken =
-                io(() -> FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+        FileLock taken = !writable
+                ? null
+                : io(() -> FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
                         .tryLock());
-        if (taken == null) {
+        if (writable && taken == null) {
             throw new IllegalArgumentException("another process is using the data folder " + root);
         }
         lock = taken;
@@ -59,6 +70,9 @@ public final class FileDisk implements Disk {
     @Override
     public File open(String name) {
         Path path = root.resolve(name);
+        if (lock == null) {
+            return new OpenFile(io(() -> FileChannel.open(path, StandardOpenOption.READ)));
+        }
         FileChannel channel = whenRoom(() -> {
             makeFolders(folderOf(path));
             return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);

@@ -20,7 +20,11 @@ import pay.tessaly.base.HashRange;
 
 /** The cluster's members and shards at one version. Immutable. */
 public final class Placement implements Encodable {
+    /** Set in a restored cluster, which has a new id and its old name. */
+    public static final String NAME_SETTING = "cluster-name";
+
     private final long clusterId;
+    private final String clusterName;
     private final long version;
     private final boolean founded;
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -41,6 +45,7 @@ public final class Placement implements Encodable {
             Map<String, String> settings) {
         this.settings = Collections.unmodifiableNavigableMap(new TreeMap<>(settings));
         this.clusterId = clusterId;
+        clusterName = settings.getOrDefault(NAME_SETTING, Long.toString(clusterId, Character.MAX_RADIX));
         this.version = version;
         this.founded = founded;
         members.stream()
@@ -71,9 +76,9 @@ public final class Placement implements Encodable {
         return clusterId;
     }
 
-    /** The id as people and the gateway see it. */
+    /** What people and the gateway know the cluster by. */
     public String clusterName() {
-        return Long.toString(clusterId, Character.MAX_RADIX);
+        return clusterName;
     }
 
     public long version() {

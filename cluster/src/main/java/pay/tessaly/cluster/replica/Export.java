@@ -24,6 +24,9 @@ final class Export {
     static final int FENCE = 3;
     static final int TESTAMENT = 4;
 
+    /** For a position from outside the cluster, where finding no record doesn't mean that the file is damaged. */
+    static final int HISTORY_IF_VALID = 3;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -50,6 +53,14 @@ final class Export {
         switch (type) {
             case HISTORY ->
                 store.readHistory(request.number(), PIECE_BYTES, records -> reply.accept(new Answer.Ok(records)));
+            case HISTORY_IF_VALID -> {
+                long from = request.number();
+                if (from > 0 && store.archive().scan(from, _ -> false)) {
+                    store.readHistory(from, PIECE_BYTES, records -> reply.accept(new Answer.Ok(records)));
+                } else {
+                    reply.accept(Answer.unavailable("no record starts there"));
+                }
+            }
             case SNAPSHOT -> {
                 if (snapshots.size() >= Shard.SLOTS) {
                     snapshots.remove(Collections.min(snapshots.keySet()));

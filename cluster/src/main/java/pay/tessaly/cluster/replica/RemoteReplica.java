@@ -16,6 +16,11 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);
     }
 
+    /** Like {@link #history}, for a position that a client gave. */
+    public void historyIfValid(long from, Consumer<byte @Nullable []> then) {
+        fetch(out -> out.number(Export.HISTORY_IF_VALID).number(from), then);
+    }
+
     public void snapshot(Consumer<@Nullable Snapshot> then) {
         fetch(out -> out.number(Export.SNAPSHOT), answer -> {
             if (answer == null) {

@@ -12,7 +12,8 @@ public enum Format {
     /** Also covers the binary form of the shard's state, and of the commands in its log. */
     CHECKPOINT(1),
     /** Also covers the index, which is made from it. */
-    HISTORY(1);
+    HISTORY(1),
+    BACKUP(1);
 
     /** A file from another release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

@@ -15,6 +15,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.backup.Cuts;
 import pay.tessaly.server.gateway.Driver;
 import pay.tessaly.server.json.Json;
 
@@ -25,6 +26,7 @@ abstract class BookTenure implements Tenure, Effects {
 
     final Site site;
     final Leader leader;
+    final Cuts cuts;
     private final Book book;
     final Driver driver;
     private final Watches watches;
@@ -35,6 +37,7 @@ abstract class BookTenure implements Tenure, Effects {
         this.leader = leader;
         this.book = book;
         Lane lane = site.lane();
+        cuts = new Cuts(lane.loop(), book, site.archive(), site.shard().kind().equals(Kinds.CHECKOUT));
         watches = new Watches(lane.loop(), book);
         driver = new Driver(
                 site.desk(),
@@ -49,6 +52,9 @@ abstract class BookTenure implements Tenure, Effects {
 
     /** Answers the queries that only this kind of shard knows. */
     abstract Reply answer(Query query);
+
+    /** A backup may have stopped holding this shard. */
+    void afterCut() {}
 
     /** Why no new saga should start now, or null. */
     @Nullable
@@ -82,6 +88,9 @@ abstract class BookTenure implements Tenure, Effects {
         Query query = Query.read(in);
         if (query instanceof Query.Find find) {
             watches.answer(find, reply);
+        } else if (query instanceof Query.Cut cut) {
+            reply.accept(cuts.answer(cut.query()));
+            afterCut();
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             site.desk().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));
@@ -111,6 +120,7 @@ abstract class BookTenure implements Tenure, Effects {
     @Override
     public void tick() {
         watches.expire();
+        cuts.tick();
     }
 
     @Override

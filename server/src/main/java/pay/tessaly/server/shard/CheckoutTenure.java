@@ -31,7 +31,8 @@ final class CheckoutTenure extends BookTenure {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
-        relay = new OutboxRelay(site, leader, orchestrator.outbox());
+        
+        relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
 
@@ -79,7 +80,12 @@ final class CheckoutTenure extends BookTenure {
         super.changed(saga);
         if (saga instanceof Checkout checkout && checkout.isFinal()) {
             inspector.finished(checkout);
-        }
+        } }
+
+@Override
+
+    void afterCut() {
+        relay.dropPosted();
     }
 
     @Override
@@ -90,6 +96,7 @@ final class CheckoutTenure extends BookTenure {
     @Override
     public void tick() {
         super.tick();
+        relay.dropPosted();
         relay.pushSoon();
         Loop loop = site.lane().loop();
         if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {

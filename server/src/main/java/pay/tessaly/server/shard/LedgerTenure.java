@@ -66,7 +66,8 @@ final class LedgerTenure extends BookTenure {
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(site.archive(), position, limit);
-            case Query.Find _, Query.Inspect _, Query.Trace _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _ -> Verdict.NOT_FOUND;
+            
         };
     }
 }

@@ -8,6 +8,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.backup.Cuts;
 
 /**
  * Pushes a checkout shard's outbox to the ledger, with one batch in flight to each ledger shard. It needs no state of
@@ -24,10 +25,16 @@ final class OutboxRelay {
     /** What each ledger shard has acknowledged. It runs ahead of the outbox until that is committed. */
     private final long[] postedUpTo;
 
+    /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
+    private final long[] droppedUpTo;
+
+    private final Cuts cuts;
     private boolean pushDue;
     private boolean ended;
 
-    OutboxRelay(Site site, Leader leader, Outbox outbox) {
+    OutboxRelay(Site site, Leader leader, Outbox outbox, Cuts cuts) {
+        this.cuts = cuts;
+        droppedUpTo = new long[outbox.ledgerShards()];
         this.site = site;
         this.leader = leader;
         this.outbox = outbox;
@@ -80,8 +87,21 @@ final class OutboxRelay {
         long upTo = Math.min(answer.number(), batch.after() + batch.entries().size());
         if (upTo > batch.after()) {
             postedUpTo[ledgerShard] = upTo;
-            leader.propose(new CheckoutCommand.Posted(ledgerShard, upTo));
+            dropPosted(ledgerShard);
             push(ledgerShard);
+        }
+    }
+
+    void dropPosted() {
+        for (int ledgerShard = 0; ledgerShard < postedUpTo.length; ledgerShard++) {
+            dropPosted(ledgerShard);
+        }
+    }
+
+    private void dropPosted(int ledgerShard) {
+        if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !cuts.isHolding()) {
+            droppedUpTo[ledgerShard] = postedUpTo[ledgerShard];
+            leader.propose(new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]));
         }
     }
 

@@ -9,6 +9,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.server.backup.CutQuery;
 import pay.tessaly.server.verify.Head;
 
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
@@ -49,6 +50,7 @@ public sealed interface Query extends Encodable {
     record Trace(String key, String traceId) implements Query {}
 
     record Inspect(InspectionQuery query) implements Query {}
+    record Cut(CutQuery query) implements Query {}
 
     @Override
     default void write(Encoder out) {
@@ -62,6 +64,7 @@ public sealed interface Query extends Encodable {
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
+            case Cut(CutQuery query) -> query.write(out.number(41));
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -80,6 +83,7 @@ public sealed interface Query extends Encodable {
             case 3 -> new JournalFrom(in.number(), in.count());
             case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
+            case 41 -> new Cut(CutQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };
     }

@@ -1,0 +1,142 @@
+package pay.tessaly.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.server.backup.Manifest;
+
+/** Copies a running cluster into a folder. The folder is a backup only once it has its manifest, which comes last. */
+public final class Backup {
+    static final String MANIFEST = "manifest";
+
+    private static final int MAX_TRIES = 12;
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    /** Few, to leave the nodes' disks and network to payments. */
+    private static final int STREAMS = 3;
+
+    /** The call may work later, or at another replica. */
+    private static final class Unavailable extends RuntimeException {
+        Unavailable(String why) {
+            super(why);
+        }
+    }
+
+    private final AdminClient node;
+
+    public Backup(AdminClient node) {
+        this.node = node;
+    }
+
+    public Manifest into(Path folder) throws IOException {
+        requireNew(folder);
+        Map<Integer, byte[]> images = new ConcurrentHashMap<>();
+        // A leader that changes takes its image with it, so the images are fetched first and the slow histories after.
+        Manifest manifest = retry(_ -> {
+            Manifest cut = Manifest.read(new Decoder(fetch("POST", "/v1/backup")));
+            forEach(cut, part -> images.put(part.shard(), image(part)));
+            return cut;
+        });
+        Disk disk = create(folder);
+        forEach(
+                manifest,
+                part -> new ShardFiles(disk, part.shard())
+                        .write(
+                                requireNonNull(images.remove(part.shard())),
+                                part.taken().historyEnd(),
+                                history(part.shard())));
+        Encoder bytes = new Encoder();
+        manifest.write(bytes);
+        Format.BACKUP.write(disk, MANIFEST, bytes);
+        return manifest;
+    }
+
+    static void requireNew(Path folder) {
+        String[] inside = folder.toFile().list();
+        if (Files.exists(folder) && (inside == null || inside.length > 0)) {
+            throw new CommandFailure(folder + " must be a new or empty folder");
+        }
+    }
+
+    /** Only its owner may read it, since it holds payment tokens. */
+    static Disk create(Path folder) throws IOException {
+        Files.setPosixFilePermissions(Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+        return new FileDisk(folder);
+    }
+
+    private byte[] image(Manifest.Part part) {
+        Encoder image = new Encoder(part.taken().imageBytes());
+        byte[] piece;
+        do {
+            piece = fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size());
+            image.raw(piece, 0, piece.length);
+        } while (piece.length > 0 && image.size() < part.taken().imageBytes());
+        byte[] bytes = image.toBytes();
+        if (!part.taken().describes(bytes)) {
+            throw new Unavailable("shard " + part.shard() + " changed its leader");
+        }
+        return bytes;
+    }
+
+    /** Stays with one replica until it fails. */
+    private ShardFiles.Source history(int shard) {
+        int[] slot = {shard % Shard.SLOTS};
+        return from -> retry(tries -> {
+            slot[0] = (slot[0] + Math.min(tries, 1)) % Shard.SLOTS;
+            return fetch("GET", "/v1/backup/" + shard + "/history?from=" + from + "&slot=" + slot[0]);
+        });
+    }
+
+    private static void forEach(Manifest manifest, Consumer<Manifest.Part> action) {
+        manifest.parts().stream()
+                .gather(Gatherers.mapConcurrent(STREAMS, part -> {
+                    action.accept(part);
+                    return part;
+                }))
+                .forEach(_ -> {});
+    }
+
+    private byte[] fetch(String method, String path) {
+        try {
+            AdminClient.Answer answer = node.send(method, path, "");
+            if (answer.isOk()) {
+                return answer.json().path("data").binaryValue();
+            }
+            throw answer.isRetriable() ? new Unavailable(answer.detail()) : new CommandFailure(answer.detail());
+        } catch (InterruptedException e) {
+            throw new CommandFailure("interrupted", e);
+        }
+    }
+
+    private static <T> T retry(IntFunction<T> attempt) {
+        for (int tries = 0; ; tries++) {
+            try {
+                return attempt.apply(tries);
+            } catch (Unavailable e) {
+                if (tries == MAX_TRIES) {
+                    throw new CommandFailure("the backup failed: " + e.getMessage(), e);
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.ShardFiles;
+
+/**
+ * Founds a cluster on copies of another's shards. It gets a new id, so the two clusters' nodes turn each other away,
+ * and keeps the name, which is all that the outside world knows it by.
+ */
+public final class Refounding {
+    private final Placement placement;
+
+    /** @throws IllegalArgumentException if these members can't hold the shards */
+    public Refounding(Placement old, long clusterId, List<Member> members, Map<String, String> addedSettings) {
+        Founding founding = new Founding(
+                Shard.SLOTS,
+                old.shards().stream()
+                        .map(Shard::kind)
+                        .distinct()
+                        .filter(kind -> !kind.equals(Shard.DIRECTORY_KIND))
+                        .map(kind -> new Founding.Kind(kind, old.shards(kind).size(), 0))
+                        .toList());
+        String obstacle =
+                members.size() < Shard.SLOTS ? "a cluster needs at least three nodes" : founding.obstacle(members);
+        if (!obstacle.isEmpty()) {
+            throw new IllegalArgumentException(obstacle);
+        }
+        Map<String, String> settings = new TreeMap<>(old.settings());
+        settings.putAll(addedSettings);
+        settings.put(Placement.NAME_SETTING, old.clusterName());
+        // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
+        placement = new Placement(
+                clusterId, 1, true, members, founding.place(clusterId, members).shards(), settings);
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    /** Fills one node's empty data folder. The file that makes it a member comes last. */
+    public void prepare(String node, Disk copies, Disk folder) {
+        for (Shard shard : placement.shards()) {
+            if (shard.involves(node) && shard.id() == Shard.DIRECTORY_ID) {
+                new ShardFiles(folder, shard.id())
+                        .write(Directory.imageOf(placement), ShardFiles.START, _ -> new byte[0]);
+            } else if (shard.involves(node)) {
+                new ShardFiles(copies, shard.id()).copyTo(folder);
+            }
+        }
+        Membership.save(folder, node, placement);
+    }
+}

@@ -1,0 +1,85 @@
+package pay.tessaly.cluster.store;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+
+/**
+ * A shard's history and image, in a folder that no node is using. A node that starts on such a folder takes them as a
+ * replica whose log has one entry, which is applied.
+ */
+public record ShardFiles(Disk disk, int shard) {
+    /** Where a history's first record is. */
+    public static final long START = HistoryFile.START;
+
+    private static final int PIECE_BYTES = 1 << 20;
+
+    /** Gives whole records from a position: at least one. */
+    @FunctionalInterface
+    public interface Source {
+        byte[] recordsFrom(long position);
+    }
+
+    /** @throws CorruptException if a record's checksum is wrong */
+    public void write(byte[] image, long historyEnd, Source source) {
+        Disk.File file = disk.open(history());
+        try {
+            file.write(0, Format.HISTORY.header().array(), (int) START);
+            for (long position = START; position < historyEnd; ) {
+                byte[] records = source.recordsFrom(position);
+                int length = intactBytes(records, (int) Math.min(records.length, historyEnd - position), position);
+                file.write(position, records, length);
+                position += length;
+            }
+            file.sync();
+        } finally {
+            file.close();
+        }
+        LogState log = new LogState();
+        log.term = 1;
+        log.applied = new LogPosition(1, 1);
+        Encoder bytes = new Encoder();
+        new Checkpoint(0, historyEnd, log, image).write(bytes);
+        Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
+    }
+
+    /** @throws CorruptException if anything is missing or damaged */
+    public void copyTo(Disk target) {
+        Decoder saved = Format.CHECKPOINT.read(disk, Storage.checkpointOf(shard));
+        if (saved == null) {
+            throw new CorruptException(Storage.checkpointOf(shard) + " is missing or damaged");
+        }
+        Checkpoint checkpoint = Checkpoint.read(saved);
+        Disk.File file = disk.open(history());
+        try {
+            if (!Format.HISTORY.readHeader(new Decoder(file.read(0, (int) START)), history())) {
+                throw damaged(0);
+            }
+            new ShardFiles(target, shard)
+                    .write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
+        } finally {
+            file.close();
+        }
+    }
+
+    private int intactBytes(byte[] records, int length, long position) {
+        Decoder in = new Decoder(records, 0, length);
+        Decoder record;
+        do {
+            record = in.checked();
+        } while (record != null);
+        if (in.remaining() == length) {
+            throw damaged(position);
+        }
+        return length - in.remaining();
+    }
+
+    private CorruptException damaged(long position) {
+        return new CorruptException(history() + " is damaged or cut short at byte " + position);
+    }
+
+    private String history() {
+        return Storage.folderOf(shard) + "/history";
+    }
+}
