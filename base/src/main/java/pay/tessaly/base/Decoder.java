@@ -1,5 +1,7 @@
 package pay.tessaly.base;
 
+import java.math.BigInteger;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -63,7 +65,10 @@ public final class Decoder {
         return length == 0 ? "" : new String(buffer, skip(length), length, UTF_8);
     }
 
-    public byte[] bytes() {
+    /** What {@link Encoder#bytes} wrote of {@link BigInteger#toByteArray}. */
+public BigInteger bigInteger() { byte[] bytes = bytes(); if (bytes.length == 0) { throw new MalformedException("a number has no bytes"); } return new BigInteger(bytes); }
+
+public byte[] bytes() {
         return nested().rest();
     }
 
@@ -131,7 +136,7 @@ public final class Decoder {
     }
 
     private int skip(int bytes) {
-        if (bytes > end - offset) {
+        if (bytes < 0 || bytes > end - offset) {
             throw new MalformedException("expected " + bytes + " more bytes, found " + remaining());
         }
         offset += bytes;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.directory.Membership;
@@ -27,6 +28,7 @@ import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.Replicas;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.route.Mail;
+import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
@@ -132,6 +134,14 @@ public final class Node {
 
     /** Takes a packet from the network, on any thread. */
     public void receive(String from, byte[] packet) {
+        try {
+            sort(from, packet);
+        } catch (MalformedException wrong) {
+            Malformed.dropped("a packet from " + from, wrong);
+        }
+    }
+
+    private void sort(String from, byte[] packet) {
         Decoder in = new Decoder(packet);
         long theirs = in.number();
         long ours = view.clusterId();
@@ -166,7 +176,16 @@ public final class Node {
         };
     }
 
+    /** A letter is decoded before it changes anything, so dropping a bad one is like losing it, which every sender survives. */
     private void deliver(Lane lane, String from, Letter letter) {
+        try {
+            handOver(lane, from, letter);
+        } catch (MalformedException wrong) {
+            Malformed.dropped("a letter from " + from, wrong);
+        }
+    }
+
+    private void handOver(Lane lane, String from, Letter letter) {
         switch (letter.type()) {
             case GOSSIP -> membership.receive(from, letter.body());
             case SURVEY -> survey.receive(from, letter.body());

@@ -60,6 +60,7 @@ public final class Server {
     private final NodeMeters meters;
     private final Node node;
     private final Api api;
+    private final List<Route> routes;
 
     /** @param endpoints gives each lane its own clients for the gateway's addresses */
     public Server(
@@ -86,7 +87,8 @@ public final class Server {
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
-        List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
+        
+        routes = new ArrayList<>(PaymentRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
         routes.add(callbackSecrets.route());
@@ -137,6 +139,10 @@ public final class Server {
 
     public NodeMeters meters() {
         return meters;
+    }
+
+    public List<Route> routes() {
+        return List.copyOf(routes);
     }
 
     public Node node() {

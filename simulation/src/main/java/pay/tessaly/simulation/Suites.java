@@ -10,6 +10,8 @@ import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.finance.FinanceTeam;
+import pay.tessaly.simulation.fuzz.BadPackets;
+import pay.tessaly.simulation.fuzz.BadRequests;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
@@ -24,6 +26,12 @@ public final class Suites {
     public record Listed(Suite suite, int quickSeeds) {}
 
     private static final List<Listed> SMALL = List.of(
+            new Listed(new Suite("bad-packets", Shape::small, world -> standard(world, new BadPackets(world))), 20),
+            new Listed(
+                    new Suite(
+                            "bad-requests",
+                            Shape::small,
+                            world -> List.of(new BadRequests(world), new ReplicasAgree(world))), 4),
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
             new Listed(

@@ -43,6 +43,7 @@ final class Supervisor implements Tenure {
 
     @Override
     public @Nullable Answer refusal(Decoder command) {
+        DirectoryCommand.read(command);
         return directory.placement().isFounded() ? null : Answer.unavailable("the cluster is being founded");
     }
 

@@ -145,6 +145,6 @@ public final class Placement implements Encodable {
 
     static Map<String, String> readSettings(Decoder in) {
         return in.list(from -> Map.entry(from.text(), from.text())).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, last) -> last));
     }
 }

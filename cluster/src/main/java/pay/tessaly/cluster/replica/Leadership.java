@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.service.Tenure;
@@ -37,6 +39,7 @@ final class Leadership implements Leader {
     private final Consensus consensus;
     private final Storage storage;
     private final Executor guard;
+    private final Encodable machine;
     private final Tenure tenure;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private final Encoder scratch = new Encoder();
@@ -52,6 +55,7 @@ final class Leadership implements Leader {
     /** @param guard runs tasks that may find the history damaged */
     Leadership(Loop loop, Consensus consensus, Storage storage, Service service, Executor guard) {
         this.guard = guard;
+        machine = service;
         this.loop = loop;
         this.consensus = consensus;
         this.storage = storage;
@@ -137,7 +141,13 @@ final class Leadership implements Leader {
         confirmedMs = round.sentMs;
         inFlight = null;
         sendSoon();
-        round.reads.forEach(read -> tenure.read(read.query, read.reply));
+        for (Read read : round.reads) {
+            try {
+                tenure.read(read.query, read.reply);
+            } catch (MalformedException wrong) {
+                Malformed.dropped("a query", wrong);
+            }
+        }
     }
 
     void tick() {
@@ -174,6 +184,11 @@ final class Leadership implements Leader {
     public long backlogMs() {
         Batch oldest = inFlight != null && inFlight.batch != null ? inFlight.batch : batches.peek();
         return oldest == null ? 0 : loop.nowMs() - oldest.startedMs;
+    }
+
+    @Override
+    public byte[] image() {
+        return machine.toBytes();
     }
 
     @Override

@@ -16,6 +16,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
@@ -182,6 +183,9 @@ final class Voter implements Consensus.Owner {
     void receive(Decoder letter) {
         int from = letter.count();
         int to = letter.count();
+        if (from >= Shard.SLOTS) {
+            throw MalformedException.unknown("slot", from);
+        }
         int[] epochs = {letter.count(), letter.count(), letter.count()};
         for (int each = 0; each < Shard.SLOTS; each++) {
             learnEpoch(each, epochs[each]);
@@ -225,6 +229,14 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public void apply(LogItem committed) {
+        try {
+            applyGuarded(committed);
+        } catch (MalformedException wrong) {
+            throw Malformed.tooLateToDrop("a committed command", wrong);
+        }
+    }
+
+    private void applyGuarded(LogItem committed) {
         replica.guarded(() -> {
             Service current = requireNonNull(service);
             if (leadership != null) {

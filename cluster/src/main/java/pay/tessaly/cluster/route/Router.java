@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 
@@ -163,7 +164,11 @@ public final class Router {
                     silences.remove(call.shard);
                 }
                 calls.remove(call.id);
-                call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
+                try {
+                    call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
+                } catch (MalformedException wrong) {
+                    throw Malformed.tooLateToDrop("an answer", wrong);
+                }
             }
             case Answer.Refused _ -> {
                 call.undecided--;

@@ -17,4 +17,6 @@ public interface Leader {
 
     /** Runs a task that may read the archive, unless the tenure ends first. */
     void later(long delayMs, Runnable task);
+    /** The whole service's binary form, as of all that is applied. */
+    byte[] image();
 }

@@ -7,7 +7,10 @@ import pay.tessaly.cluster.route.Answer;
 
 /** The work that a service does only while its replica leads. */
 public interface Tenure {
-    /** Why a caller's command shouldn't be committed now, or null to commit it. */
+    /**
+     * Why a caller's command shouldn't be committed now, or null to commit it. It must decode the command, and so throw
+     * for a malformed one, which would stop every replica once it was committed.
+     */
     @Nullable
     Answer refusal(Decoder command);
 

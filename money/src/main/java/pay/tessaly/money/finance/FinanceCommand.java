@@ -80,7 +80,7 @@ public sealed interface FinanceCommand extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Adjust(Entry.read(in));
-            case 1 -> new Remit(in.text(), in.text(), in.number(), in.text(), new BigInteger(in.bytes()));
+            case 1 -> new Remit(in.text(), in.text(), in.number(), in.text(), in.bigInteger());
             case 2 -> new PlaceHold(in.text(), in.text(), in.text(), in.text());
             case 3 -> new ReleaseHold(in.text(), in.text());
             case 4 -> new CopyHold(Hold.read(in));

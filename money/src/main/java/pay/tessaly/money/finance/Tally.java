@@ -19,6 +19,6 @@ public record Tally(long count, BigInteger amount) implements Encodable {
     }
 
     static Tally read(Decoder in) {
-        return new Tally(in.number(), new BigInteger(in.bytes()));
+        return new Tally(in.number(), in.bigInteger());
     }
 }

@@ -1,5 +1,7 @@
 package pay.tessaly.money.ledger;
 
+import pay.tessaly.base.MalformedException;
+
 import java.math.BigInteger;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -48,6 +50,8 @@ public record Split(long amount, long fee, long tax) implements Encodable {
     }
 
     public static Split read(Decoder in) {
-        return new Split(in.number(), in.number(), in.number());
+        long amount = in.number(); long fee = in.number(); long tax = in.number();
+if (amount < 0 || fee < 0 || tax < 0 || tax > amount - fee) { throw new MalformedException("fee and tax exceed the amount"); }
+return new Split(amount, fee, tax);
     }
 }

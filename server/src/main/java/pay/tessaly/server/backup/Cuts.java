@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -54,15 +55,15 @@ public final class Cuts {
     private record Kept(Taken taken, byte[] image, long untilMs) {}
 
     private final Loop loop;
-    private final Encodable book;
+    private final Leader leader;
     private final Archive archive;
     private final boolean needsHold;
     private final Map<Long, Long> holdsUntilMs = new HashMap<>();
     private final LinkedHashMap<Long, Kept> kept = new LinkedHashMap<>();
 
-    public Cuts(Loop loop, Encodable book, Archive archive, boolean needsHold) {
+    public Cuts(Loop loop, Leader leader, Archive archive, boolean needsHold) {
         this.loop = loop;
-        this.book = book;
+        this.leader = leader;
         this.archive = archive;
         this.needsHold = needsHold;
     }
@@ -93,7 +94,7 @@ public final class Cuts {
             if (needsHold && holdsUntilMs.remove(id) == null) {
                 return Answer.unavailable("a shard changed its leader or was slow while the backup began");
             }
-            byte[] image = book.toBytes();
+            byte[] image = leader.image();
             cut = new Kept(Taken.of(archive.end(), image), image, loop.nowMs() + KEEP_UNREAD_MS);
             kept.put(id, cut);
             if (kept.size() > MAX_KEPT) {

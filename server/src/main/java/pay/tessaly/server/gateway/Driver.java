@@ -1,8 +1,12 @@
 package pay.tessaly.server.gateway;
 
 import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
@@ -20,15 +24,26 @@ public final class Driver {
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
+    /** Older than any key, so the call is searched for first. */
+    private static final long UNKNOWN_AGE_MS = Long.MAX_VALUE / 4;
+
     private final GatewayDesk desk;
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
     private final Map<OperationRef, Resolution> open = new LinkedHashMap<>();
     private @Nullable CaptureGroup latestGroup;
+    
+    private final BooleanSupplier restored;
+
+    /** In a restored cluster, open checkouts that had no authorization at the gateway, and so nothing else either. */
+    private final Set<String> provedNew = new HashSet<>();
+
     private boolean ended;
 
-    public Driver(GatewayDesk desk, Loop loop, Leader leader, Consumer<Command> toNextLeader) {
+    public Driver(
+            GatewayDesk desk, Loop loop, Leader leader, BooleanSupplier restored, Consumer<Command> toNextLeader) {
+        this.restored = restored;
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -57,9 +72,26 @@ public final class Driver {
     }
 
     private Resolution add(GatewayCall call, long ageMs) {
-        Resolution resolution = new Resolution(this, call, ageMs);
+        Resolution resolution = new Resolution(this, call, mayBeForgotten(call.ref()) ? UNKNOWN_AGE_MS : ageMs);
         open.put(call.ref(), resolution);
         return resolution;
+    }
+
+    /** Whether this cluster may have made the operation after the backup that it was restored from. */
+    private boolean mayBeForgotten(OperationRef ref) {
+        return restored.getAsBoolean() && !provedNew.contains(ref.owner());
+    }
+
+    void foundNoAuthorization(String checkout) {
+        if (restored.getAsBoolean()) {
+            provedNew.add(checkout);
+        }
+    }
+
+    public void finished(String sagaKey) {
+        if (!provedNew.isEmpty()) {
+            provedNew.remove(sagaKey);
+        }
     }
 
     /** The call's outcome is committed. It may have come by a callback. */

@@ -62,7 +62,7 @@ public final class HttpGateway implements Gateway {
                 "content-type",
                 "application/json",
                 "idempotency-key",
-                References.key(reference));
+                References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt()));
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         exchange(ref, new Request("POST", path, headers, body), HttpGateway::readOperation, then);
     }

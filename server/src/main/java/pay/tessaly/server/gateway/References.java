@@ -23,7 +23,7 @@ public record References(String cluster) {
                 + ':'
                 + ref.part()
                 + ':'
-                + ref.attempt();
+                + (isRetriedWhenDeclined(ref) ? ref.attempt() : 1);
     }
 
     /** The reference itself, unless two long ids make that too long for a key. */
@@ -66,5 +66,13 @@ public record References(String cluster) {
         } catch (NumberFormatException _) {
             return -1;
         }
+    }
+
+    /**
+     * Other steps get a new key only when the last made no operation, so all their attempts can share one reference.
+     * A restored cluster, which can't know how many attempts were made, then finds the operation with one search.
+     */
+    private static boolean isRetriedWhenDeclined(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.VOID || ref.kind() == OperationRef.Kind.REVERSAL;
     }
 }

@@ -174,6 +174,9 @@ final class Resolution {
 
     private void onNotFound(long askedMs) {
         if (provableAtMs == NEVER) {
+            if (isAuthorization() && !over) {
+                driver.foundNoAuthorization(call.ref().owner());
+            }
             safeUntilMs = askedMs + driver.desk().safeWindowMs();
             startAfter(0);
         } else if (askedMs < provableAtMs) {

@@ -16,6 +16,7 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.backup.Cuts;
+import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.gateway.Driver;
 import pay.tessaly.server.json.Json;
 
@@ -37,12 +38,14 @@ abstract class BookTenure implements Tenure, Effects {
         this.leader = leader;
         this.book = book;
         Lane lane = site.lane();
-        cuts = new Cuts(lane.loop(), book, site.archive(), site.shard().kind().equals(Kinds.CHECKOUT));
+        cuts = new Cuts(lane.loop(), leader, site.archive(), site.shard().kind().equals(Kinds.CHECKOUT));
         watches = new Watches(lane.loop(), book);
         driver = new Driver(
                 site.desk(),
                 lane.loop(),
                 leader,
+                
+                () -> Restored.searchesFirst(lane.view().placement()),
                 command -> lane.router().write(site.shard().id(), command, _ -> {}));
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
     }
@@ -70,10 +73,13 @@ abstract class BookTenure implements Tenure, Effects {
     /** Only new sagas are ever refused. Whatever helps to finish an open one gets through. */
     @Override
     public @Nullable Answer refusal(Decoder command) {
+        String key = sagaStartedBy(command);
+        if (key == null) {
+            return null;
+        }
         String why = whyFull();
         Placement placement = site.lane().view().placement();
-        String key = why == null && !Intake.anyPaused(placement) ? null : sagaStartedBy(command);
-        if (key == null || book.find(key) != null) {
+        if ((why == null && !Intake.anyPaused(placement)) || book.find(key) != null) {
             return null;
         }
         Intake kind = Intake.of(site.shard(), key);
@@ -114,6 +120,7 @@ abstract class BookTenure implements Tenure, Effects {
         watches.changed(saga);
         if (saga.isFinal()) {
             site.desk().meters().finished(saga);
+            driver.finished(saga.key());
         }
     }
 

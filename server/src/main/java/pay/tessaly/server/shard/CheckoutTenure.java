@@ -10,6 +10,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.Readings;
 
@@ -21,7 +22,10 @@ final class CheckoutTenure extends BookTenure {
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
     private static final long EXPIRE_EVERY_MS = 1000;
 
+    private static final long CATCH_UP_MS = 30_000;
+
     private final Orchestrator orchestrator;
+    private final long startedMs;
     private final OutboxRelay relay;
     private final Inspector inspector;
     private final Runnable stopMeasuring;
@@ -32,6 +36,7 @@ final class CheckoutTenure extends BookTenure {
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
         
+        startedMs = site.lane().loop().nowMs();
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
@@ -99,12 +104,18 @@ final class CheckoutTenure extends BookTenure {
         relay.dropPosted();
         relay.pushSoon();
         Loop loop = site.lane().loop();
-        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {
+        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease() && !isCatchingUp()) {
             nextExpiryMs = loop.nowMs() + EXPIRE_EVERY_MS;
             for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
                 leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
             }
         }
+    }
+
+    /** A backup's open checkouts are long overdue, but most of them completed, and searches will soon show that. */
+    private boolean isCatchingUp() {
+        return site.lane().loop().nowMs() - startedMs < CATCH_UP_MS
+                && Restored.searchesFirst(site.lane().view().placement());
     }
 
     @Override

@@ -17,6 +17,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.server.Server;
 import pay.tessaly.server.ServerConfig;
+import pay.tessaly.server.api.Route;
 import pay.tessaly.server.gateway.WebhookSecret;
 
 /** A computer that runs one real {@link Server}. */
@@ -65,6 +66,10 @@ public final class Machine {
     /** The node of a machine that is up. */
     public Node node() {
         return requireNonNull(server).node();
+    }
+
+    public List<Route> routes() {
+        return requireNonNull(server).routes();
     }
 
     /** Does nothing if it is up or retired. */

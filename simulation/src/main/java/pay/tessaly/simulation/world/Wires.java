@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** The network between nodes. */
 public final class Wires {
@@ -27,6 +28,7 @@ public final class Wires {
     private final List<Active> troubles = new ArrayList<>();
     private Watcher watcher = (_, _, _) -> {};
     private long quietAtUs;
+    private UnaryOperator<byte[]> forger = _ -> new byte[0];
 
     Wires(Timeline time) {
         this.time = time;
@@ -47,6 +49,11 @@ public final class Wires {
         };
     }
 
+    /** For each packet, the forger may give another, which arrives just before it. */
+    public void forgeWith(UnaryOperator<byte[]> newForger) {
+        forger = newForger;
+    }
+
     /** Whether every packet that was held up has arrived. */
     public boolean isQuiet() {
         return troubles.isEmpty() && time.nowUs() > quietAtUs;
@@ -55,6 +62,10 @@ public final class Wires {
     void send(Machine from, Machine to, byte[] packet) {
         time.witness(Arrays.hashCode(packet));
         watcher.onPacket(from, to, packet.length);
+        byte[] forged = forger.apply(packet);
+        if (forged.length > 0) {
+            time.afterUs(1, () -> to.receive(from, forged));
+        }
         Runnable arrival = () -> to.receive(from, packet);
         long delayMs = 0;
         for (Active active : troubles) {

@@ -1,0 +1,2 @@
+/** Seeded bad input, from peers and from clients. */
+package pay.tessaly.simulation.fuzz;
