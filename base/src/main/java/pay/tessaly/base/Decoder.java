@@ -1,9 +1,8 @@
 package pay.tessaly.base;
 
-import java.math.BigInteger;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,9 +65,15 @@ public final class Decoder {
     }
 
     /** What {@link Encoder#bytes} wrote of {@link BigInteger#toByteArray}. */
-public BigInteger bigInteger() { byte[] bytes = bytes(); if (bytes.length == 0) { throw new MalformedException("a number has no bytes"); } return new BigInteger(bytes); }
+    public BigInteger bigInteger() {
+        byte[] bytes = bytes();
+        if (bytes.length == 0) {
+            throw new MalformedException("a number has no bytes");
+        }
+        return new BigInteger(bytes);
+    }
 
-public byte[] bytes() {
+    public byte[] bytes() {
         return nested().rest();
     }
 

@@ -31,7 +31,8 @@ public final class Suites {
                     new Suite(
                             "bad-requests",
                             Shape::small,
-                            world -> List.of(new BadRequests(world), new ReplicasAgree(world))), 4),
+                            world -> List.of(new BadRequests(world), new ReplicasAgree(world))),
+                    4),
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
             new Listed(

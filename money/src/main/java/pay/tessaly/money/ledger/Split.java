@@ -1,12 +1,11 @@
 package pay.tessaly.money.ledger;
 
-import pay.tessaly.base.MalformedException;
-
 import java.math.BigInteger;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
 
 /** An amount in minor units, with the fee and the tax that are part of it. */
 public record Split(long amount, long fee, long tax) implements Encodable {
@@ -50,8 +49,12 @@ public record Split(long amount, long fee, long tax) implements Encodable {
     }
 
     public static Split read(Decoder in) {
-        long amount = in.number(); long fee = in.number(); long tax = in.number();
-if (amount < 0 || fee < 0 || tax < 0 || tax > amount - fee) { throw new MalformedException("fee and tax exceed the amount"); }
-return new Split(amount, fee, tax);
+        long amount = in.number();
+        long fee = in.number();
+        long tax = in.number();
+        if (amount < 0 || fee < 0 || tax < 0 || tax > amount - fee) {
+            throw new MalformedException("fee and tax exceed the amount");
+        }
+        return new Split(amount, fee, tax);
     }
 }

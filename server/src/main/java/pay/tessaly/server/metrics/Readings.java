@@ -9,6 +9,7 @@ import java.util.Map;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 
 /** The values of the metrics at one moment. Those of lanes add up to a node's, and those of nodes to the cluster's. */
 public final class Readings implements Encodable {
@@ -70,12 +71,14 @@ public final class Readings implements Encodable {
         for (int metrics = in.count(); metrics > 0; metrics--) {
             Metric metric = in.choice(Metric.ALL);
             for (int series = in.count(); series > 0; series--) {
-                readings.add(
-                        metric,
-                        in.list(Decoder::text),
-                        in.list(Decoder::number).stream()
-                                .mapToLong(Long::longValue)
-                                .toArray());
+                List<String> labels = in.list(Decoder::text);
+                long[] cells = in.list(Decoder::number).stream()
+                        .mapToLong(Long::longValue)
+                        .toArray();
+                if (cells.length != (metric.type() == Metric.Type.TIMES ? Times.BUCKETS + 1 : 1)) {
+                    throw new MalformedException(metric + " has " + cells.length + " cells");
+                }
+                readings.add(metric, labels, cells);
             }
         }
         return readings;
