@@ -25,12 +25,12 @@ import pay.tessaly.server.api.JournalExport;
 import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.backup.BackupRoutes;
 import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.EventFeed;
 import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.events.WebhookRoutes;
-import pay.tessaly.server.backup.BackupRoutes;
 import pay.tessaly.server.finance.AdjustmentRoutes;
 import pay.tessaly.server.finance.HoldRoutes;
 import pay.tessaly.server.finance.RunRoutes;
@@ -87,7 +87,7 @@ public final class Server {
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
-        
+
         routes = new ArrayList<>(PaymentRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());

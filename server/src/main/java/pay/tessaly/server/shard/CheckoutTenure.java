@@ -35,7 +35,7 @@ final class CheckoutTenure extends BookTenure {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
-        
+
         startedMs = site.lane().loop().nowMs();
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         stopMeasuring = site.desk().meters().watch(this::measure);
@@ -85,10 +85,10 @@ final class CheckoutTenure extends BookTenure {
         super.changed(saga);
         if (saga instanceof Checkout checkout && checkout.isFinal()) {
             inspector.finished(checkout);
-        } }
+        }
+    }
 
-@Override
-
+    @Override
     void afterCut() {
         relay.dropPosted();
     }

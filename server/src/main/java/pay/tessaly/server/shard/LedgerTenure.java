@@ -67,7 +67,6 @@ final class LedgerTenure extends BookTenure {
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(site.archive(), position, limit);
             case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _ -> Verdict.NOT_FOUND;
-            
         };
     }
 }

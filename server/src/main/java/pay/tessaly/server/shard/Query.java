@@ -50,6 +50,7 @@ public sealed interface Query extends Encodable {
     record Trace(String key, String traceId) implements Query {}
 
     record Inspect(InspectionQuery query) implements Query {}
+
     record Cut(CutQuery query) implements Query {}
 
     @Override
