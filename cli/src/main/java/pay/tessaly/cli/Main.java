@@ -46,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             WebhooksCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RecoverCommand.class,
             KeysCommand.class,
             RotateWebhookSecretCommand.class,
             IntakeCommand.Pause.class,

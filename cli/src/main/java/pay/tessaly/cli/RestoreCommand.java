@@ -57,7 +57,7 @@ final class RestoreCommand implements Callable<Integer> {
         System.out.println("""
                 Stop every old node for good. Then start each node on its folder; don't run init.
                 Keys and payout holds are as they were at the backup, so repeat any later revocation or hold.
-                Payouts and refunds start paused. docs/operating.md says how to go on.""");
+                Payouts and refunds start paused. Run `tpay recover` when the nodes are up.""");
         return 0;
     }
 }

@@ -26,6 +26,7 @@ import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.backup.BackupRoutes;
+import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.EventFeed;
@@ -95,6 +96,7 @@ public final class Server {
         routes.addAll(KeyRoutes.ALL);
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
+        routes.addAll(Restored.ROUTES);
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.addAll(RunRoutes.ALL);

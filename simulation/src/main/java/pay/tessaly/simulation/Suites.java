@@ -3,6 +3,7 @@ package pay.tessaly.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Ambush;
@@ -26,6 +27,12 @@ public final class Suites {
     public record Listed(Suite suite, int quickSeeds) {}
 
     private static final List<Listed> SMALL = List.of(
+            new Listed(
+                    new Suite(
+                            "restore",
+                            time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(40_000),
+                            world -> List.of(new Faults(world), new Restores(world))),
+                    12),
             new Listed(new Suite("bad-packets", Shape::small, world -> standard(world, new BadPackets(world))), 20),
             new Listed(
                     new Suite(

@@ -25,7 +25,7 @@ final class Export {
     static final int TESTAMENT = 4;
 
     /** For a position from outside the cluster, where finding no record doesn't mean that the file is damaged. */
-    static final int HISTORY_IF_VALID = 3;
+    static final int HISTORY_IF_VALID = 5;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 

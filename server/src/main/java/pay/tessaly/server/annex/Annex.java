@@ -2,6 +2,7 @@ package pay.tessaly.server.annex;
 
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.saga.Reply;
 
@@ -25,6 +26,9 @@ public interface Annex extends Encodable {
 
         void end();
     }
+
+    /** Throws {@link MalformedException} for a command that a caller sent, if {@link #apply} would. */
+    void check(Decoder command);
 
     Reply apply(Decoder command, long nowMs);
 

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
@@ -23,10 +24,18 @@ public record AnnexedService(Service main, List<Annex> annexes) implements Servi
             main.apply(command, timeMs, result);
             return;
         }
-        Reply reply = annexes.get(command.count() - Annex.FIRST_TAG).apply(command, timeMs);
+        Reply reply = pick(annexes, command).apply(command, timeMs);
         if (result != null) {
             reply.writeReply(result);
         }
+    }
+
+    private static <T> T pick(List<T> byTag, Decoder message) {
+        int tag = message.count();
+        if (tag - Annex.FIRST_TAG >= byTag.size()) {
+            throw MalformedException.unknown("annex", tag);
+        }
+        return byTag.get(tag - Annex.FIRST_TAG);
     }
 
     private static boolean isForAnnex(Decoder message) {
@@ -49,20 +58,24 @@ public record AnnexedService(Service main, List<Annex> annexes) implements Servi
     public Tenure lead(Leader leader) {
         return new Duties(
                 main.lead(leader),
+                annexes,
                 annexes.stream().map(annex -> annex.lead(leader)).toList());
     }
 
-    private record Duties(Tenure main, List<Annex.Duty> duties) implements Tenure {
+    private record Duties(Tenure main, List<Annex> annexes, List<Annex.Duty> duties) implements Tenure {
         @Override
         public @Nullable Answer refusal(Decoder command) {
-            return isForAnnex(command) ? null : main.refusal(command);
+            if (!isForAnnex(command)) {
+                return main.refusal(command);
+            }
+            pick(annexes, command).check(command);
+            return null;
         }
 
         @Override
         public void read(Decoder query, Consumer<Answer> reply) {
             if (isForAnnex(query)) {
-                reply.accept(
-                        Answer.ok(duties.get(query.count() - Annex.FIRST_TAG).answer(query)::writeReply));
+                reply.accept(Answer.ok(pick(duties, query).answer(query)::writeReply));
             } else {
                 main.read(query, reply);
             }

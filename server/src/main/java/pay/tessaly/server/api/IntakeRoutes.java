@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Intake;
 
@@ -23,6 +24,16 @@ public final class IntakeRoutes {
                 .filter(each -> Json.name(each).equals(exchange.target().segment(3)))
                 .findFirst()
                 .orElseThrow(() -> Problem.invalid("kind", "must be checkouts, refunds or payouts"));
+        if (!Restored.guards(exchange.placement(), kind)) {
+            change(exchange, kind, paused);
+        } else if (paused) {
+            show(exchange);
+        } else {
+            Restored.whenSafeToResume(exchange, kind, () -> change(exchange, kind, false));
+        }
+    }
+
+    private static void change(Exchange exchange, Intake kind, boolean paused) {
         exchange.configure(kind.setting(), paused ? "yes" : "", () -> {
             LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
             show(exchange);

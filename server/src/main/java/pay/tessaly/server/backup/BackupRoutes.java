@@ -77,9 +77,13 @@ public final class BackupRoutes {
 
     /** A history is the same on every replica, so any that has got far enough will do. */
     private static void history(Exchange exchange) {
+        Shard shard = shard(exchange);
         long from = number(exchange, "from");
         int slot = exchange.target().whole("slot", 0, Shard.SLOTS - 1, 0);
-        new RemoteReplica(exchange.lane().router(), shard(exchange).id(), slot)
+        new RemoteReplica(
+                        exchange.lane().router(),
+                        shard.id(),
+                        exchange.placement().address(shard.id(), slot))
                 .historyIfValid(
                         from,
                         records -> exchange.run(() -> {

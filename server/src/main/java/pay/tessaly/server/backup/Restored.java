@@ -1,23 +1,87 @@
 package pay.tessaly.server.backup;
 
+import java.util.List;
 import java.util.Map;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Problem;
+import pay.tessaly.server.api.Route;
+import pay.tessaly.server.json.Json;
+import pay.tessaly.server.reconcile.Standing;
 import pay.tessaly.server.shard.Intake;
 
-/** The settings of a cluster that was restored, and so has forgotten what it did after its backup. */
+/** The rules of a cluster that was restored, and so has forgotten what it did after its backup. */
 public final class Restored {
     /** When the backup was taken. While it is set, the gateway is searched before an operation is asked for. */
-    static final String SETTING = "restored-from";
+    private static final String SETTING = "restored-from";
+
+    /** The value of a pause that the restore made. */
+    private static final String GUARDED = "restore";
+
+    public static final List<Route> ROUTES = List.of(
+            new Route("GET", "/v1/restore", Route.Access.READ, Restored::show),
+            new Route("DELETE", "/v1/restore", Route.Access.ADMIN, Restored::end));
 
     private Restored() {}
 
     /** Balances may include funds that have left, so nothing new is paid out or refunded until those are known. */
     public static Map<String, String> settings(long backupAtMs) {
         return Map.of(
-                SETTING, Long.toString(backupAtMs), Intake.PAYOUTS.setting(), "yes", Intake.REFUNDS.setting(), "yes");
+                SETTING,
+                Long.toString(backupAtMs),
+                Intake.PAYOUTS.setting(),
+                GUARDED,
+                Intake.REFUNDS.setting(),
+                GUARDED);
     }
 
     public static boolean searchesFirst(Placement placement) {
         return placement.settings().containsKey(SETTING);
+    }
+
+    public static boolean guards(Placement placement, Intake kind) {
+        return GUARDED.equals(placement.settings().get(kind.setting()));
+    }
+
+    /** Goes on once no payout that the backup lacks is still counted in a seller's balance. */
+    public static void whenSafeToResume(Exchange exchange, Intake kind, Runnable then) {
+        Standing.read(exchange, standing -> {
+            if (!standing.caughtUp()) {
+                throw new Problem(
+                        409,
+                        "not_reconciled",
+                        "reconciliation has yet to catch up since the restore; run `tpay recover`");
+            }
+            if (kind == Intake.PAYOUTS && standing.openPayoutBreaks() > 0) {
+                throw new Problem(
+                        409,
+                        "not_reconciled",
+                        standing.openPayoutBreaks()
+                                + " breaks about payouts are open; run `tpay recover`, or resolve them");
+            }
+            then.run();
+        });
+    }
+
+    private static void show(Exchange exchange) {
+        String backupAtMs = exchange.placement().settings().get(SETTING);
+        if (backupAtMs == null) {
+            throw Problem.notFound("this cluster isn't recovering from a restore");
+        }
+        Standing.read(
+                exchange,
+                standing -> exchange.json(
+                        200,
+                        json -> json.writeStringProperty("backup_taken_at", Json.time(Long.parseLong(backupAtMs)))
+                                .writeBooleanProperty("caught_up", standing.caughtUp())
+                                .writeNumberProperty("open_payout_breaks", standing.openPayoutBreaks())));
+    }
+
+    private static void end(Exchange exchange) {
+        if (guards(exchange.placement(), Intake.PAYOUTS) || guards(exchange.placement(), Intake.REFUNDS)) {
+            throw new Problem(409, "not_reconciled", "run `tpay recover` first");
+        }
+        exchange.configure(
+                SETTING, "", () -> exchange.json(200, json -> json.writeBooleanProperty("searching", false)));
     }
 }

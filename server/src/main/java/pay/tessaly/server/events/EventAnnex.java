@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
@@ -29,6 +30,11 @@ public record EventAnnex(
 
     public EventAnnex(Lane lane, Shard shard, Archive archive, Seal seal, Receiver.Factory receivers) {
         this(lane, shard, archive, seal, receivers, new TreeMap<>());
+    }
+
+    @Override
+    public void check(Decoder command) {
+        throw new MalformedException("only a shard's own leader moves its webhooks on");
     }
 
     @Override

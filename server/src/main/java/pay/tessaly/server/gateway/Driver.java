@@ -1,8 +1,7 @@
 package pay.tessaly.server.gateway;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,7 +32,7 @@ public final class Driver {
     private final Consumer<Command> toNextLeader;
     private final Map<OperationRef, Resolution> open = new LinkedHashMap<>();
     private @Nullable CaptureGroup latestGroup;
-    
+
     private final BooleanSupplier restored;
 
     /** In a restored cluster, open checkouts that had no authorization at the gateway, and so nothing else either. */

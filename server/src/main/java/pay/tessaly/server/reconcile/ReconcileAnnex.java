@@ -26,6 +26,11 @@ public record ReconcileAnnex(Lane lane, Shard shard, Archive archive, Reconcilia
     }
 
     @Override
+    public void check(Decoder command) {
+        ReconcileCommand.read(command);
+    }
+
+    @Override
     public Reply apply(Decoder command, long nowMs) {
         return state.apply(ReconcileCommand.read(command), nowMs);
     }

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -35,6 +36,13 @@ public final class MemoryDisk implements Disk {
     MemoryDisk(Timeline time) {
         this.time = time;
         syncUs = time.between(100, 4000);
+    }
+
+    /** An empty disk for a tool to write to, at no cost in time. */
+    public static MemoryDisk spare(Timeline time) {
+        MemoryDisk disk = new MemoryDisk(time);
+        disk.mount(new NodeProcess(time, "a tool"));
+        return disk;
     }
 
     void mount(NodeProcess process) {

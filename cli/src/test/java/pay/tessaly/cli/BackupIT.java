@@ -1,0 +1,225 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Folders;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.LocalNode;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.gateway.GatewayControl;
+import pay.tessaly.gateway.OperationStatus;
+import pay.tessaly.gateway.OperationType;
+import tools.jackson.databind.JsonNode;
+
+/** An operator's whole way from a backup under load to a recovered cluster. The simulation does the same under faults. */
+class BackupIT {
+    private static final Secrets SECRETS = Secrets.fresh();
+    private static final int CLIENTS = 8;
+    private static final String PAYOUT = "{\"currency\": \"USD\", \"amount\": 300}";
+    private static final String PAYABLE = "/v1/accounts/seller:s-0:payable?currency=USD";
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    private final AtomicInteger checkouts = new AtomicInteger();
+
+    @Test
+    void aRestoredClusterNamesWhatItForgotAndPaysNothingTwice() throws Exception {
+        try (LocalCluster cluster = new LocalCluster(LocalCluster.Spec.plain(folder, Ports.random(3), SECRETS));
+                GatewayControl gateway = new GatewayControl(cluster.gatewayUrl(), SECRETS.gatewayKey())) {
+            cluster.start();
+            AdminClient admin = cluster.admin(cluster.nodes().getFirst());
+            String url = "--url=" + cluster.nodeUrls().getFirst();
+            backUpUnderLoad(admin, url);
+            assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)
+                            .path("status")
+                            .asString())
+                    .isEqualTo("paid");
+            JsonNode payable = insist(admin, "GET", PAYABLE, "").path("balance");
+            assertThat(admin.get("/v1/backup/1/history?from=30").status()).isEqualTo(503);
+            assertThat(folder.resolve("n1.log"))
+                    .as("a position inside a record is no damage")
+                    .content()
+                    .doesNotContain("is damaged");
+            cluster.nodes().forEach(node -> node.process().kill());
+            List<String> moved = moneyMoved(gateway);
+            gateway.checkKeys(false);
+
+            restoreBesideAnOldNode(cluster);
+            assertThat(admin.send("PUT", "/v1/sellers/s-0/payouts/again", PAYOUT)
+                            .detail())
+                    .contains("paused");
+            assertThat(tpay(1, "resume", "payouts", url)).contains("tpay recover");
+            assertThat(tpay(0, "recover", url)).contains("Charged 1 payouts");
+            List<String> named = column(admin, "/v1/reconciliation/breaks?limit=1000&status=all", "breaks", _ -> true);
+            assertThat(named).hasSizeGreaterThan(1);
+            assertThat(Stream.concat(named.stream(), booked(admin).stream()))
+                    .containsExactlyInAnyOrderElementsOf(moved);
+
+            IntStream.range(0, checkouts.get()).parallel().forEach(number -> checkOut(admin, number));
+            assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)
+                            .path("status")
+                            .asString())
+                    .isEqualTo("paid");
+            for (int tries = 0;
+                    insist(admin, "GET", "/v1/reconciliation", "")
+                                            .path("open_breaks")
+                                            .asInt()
+                                    > 0
+                            || !insist(admin, "GET", PAYABLE, "")
+                                    .path("balance")
+                                    .equals(payable);
+                    tries++) {
+                assertThat(tries).as("waiting for the breaks to close").isLessThan(200);
+                Thread.sleep(300);
+            }
+            assertThat(moneyMoved(gateway)).isEqualTo(moved);
+            assertThat(booked(admin)).containsExactlyInAnyOrderElementsOf(moved);
+            tpay(0, "verify", url);
+            assertThat(tpay(0, "recover", "--finish", url)).contains("no longer searched");
+            assertThat(cluster.crashes()).isEmpty();
+        }
+        aDamagedBackupIsRefused();
+    }
+
+    private void backUpUnderLoad(AdminClient admin, String url) throws Exception {
+        AtomicBoolean going = new AtomicBoolean(true);
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            var running = Stream.generate(() -> clients.submit(() -> {
+                        while (going.get()) {
+                            checkOut(admin, checkouts.getAndIncrement());
+                        }
+                    }))
+                    .limit(CLIENTS)
+                    .toList();
+            try {
+                assertThat(tpay(0, "backup", "backup", url)).contains("Backed up cluster");
+                Thread.sleep(1000);
+            } finally {
+                going.set(false);
+            }
+            for (var client : running) {
+                client.get();
+            }
+        }
+    }
+
+    /** The third node first comes back on its old data. */
+    private void restoreBesideAnOldNode(LocalCluster cluster) throws Exception {
+        tpay(0, "restore", "backup", "--into=restored");
+        LocalNode old = cluster.nodes().getLast();
+        for (LocalNode node : cluster.nodes().subList(0, 2)) {
+            useRestored(node);
+        }
+        old.process().start();
+        for (int tries = 0;
+                !Files.readString(folder.resolve("n1.log")).contains("belongs to another cluster");
+                tries++) {
+            assertThat(tries).as("waiting for the old node to be turned away").isLessThan(600);
+            Thread.sleep(100);
+        }
+        old.process().kill();
+        useRestored(old);
+        for (LocalNode node : cluster.nodes()) {
+            insist(cluster.admin(node), "GET", "/readyz", "");
+        }
+    }
+
+    private void useRestored(LocalNode node) throws IOException {
+        Folders.delete(node.data());
+        Files.move(folder.resolve("restored").resolve(node.name()), node.data());
+        node.process().start();
+    }
+
+    private void aDamagedBackupIsRefused() throws Exception {
+        Path history;
+        try (Stream<Path> files = Files.walk(folder.resolve("backup"))) {
+            history = files.filter(file -> file.endsWith("history"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+        byte[] bytes = Files.readAllBytes(history);
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(history, bytes);
+        assertThat(tpay(1, "restore", "backup", "--into=second")).contains("is damaged");
+        assertThat(folder.resolve("second")).doesNotExist();
+    }
+
+    private static void checkOut(AdminClient admin, int number) {
+        insist(admin, "PUT", "/v1/checkouts/c-" + number + "?wait=10", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s-0", "amount": 500}, {"seller": "t-%d", "amount": 90}]}""".formatted(number % 50));
+    }
+
+    /** Sends the request until it gets a 200. */
+    private static JsonNode insist(AdminClient admin, String method, String path, String body) {
+        try {
+            for (int tries = 0; ; tries++) {
+                AdminClient.Answer answer = admin.send(method, path, body);
+                if (answer.isOk()) {
+                    return answer.json();
+                }
+                assertThat(tries < 600 && (answer.isRetriable() || answer.status() == 202))
+                        .as("%s gave %s", path, answer.text())
+                        .isTrue();
+                Thread.sleep(100);
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static List<String> booked(AdminClient admin) throws InterruptedException {
+        return column(
+                admin,
+                "/v1/journal?limit=1000",
+                "entries",
+                entry -> entry.has("gateway_operation")
+                        && !entry.path("kind").asString().startsWith("break"));
+    }
+
+    private static List<String> column(AdminClient admin, String path, String field, Predicate<JsonNode> which)
+            throws InterruptedException {
+        List<JsonNode> items = new ArrayList<>();
+        Pages.forEach(admin, path, "", field, items::add);
+        return items.stream()
+                .filter(which)
+                .map(item -> item.path("gateway_operation").asString())
+                .toList();
+    }
+
+    private static List<String> moneyMoved(GatewayControl gateway) {
+        List<String> ids = new ArrayList<>();
+        gateway.dump(operation -> {
+            if (operation.status() == OperationStatus.SUCCEEDED
+                    && operation.type() != OperationType.AUTHORIZATION
+                    && operation.type() != OperationType.VOID) {
+                ids.add(operation.id());
+            }
+        });
+        return ids;
+    }
+
+    private String tpay(int status, String... arguments) throws Exception {
+        return Tpay.start(folder, Map.of("TPAY_ADMIN_KEY", SECRETS.adminKey()), arguments)
+                .expectExit(status);
+    }
+}
