@@ -87,7 +87,16 @@ async function refresh() {
   }
   if (mine === turn) {
     content.toggleAttribute("data-loading", false);
-    timer = setTimeout(refresh, page?.everyMs ?? PULSE_MS);
+    timer = setTimeout(tick, page?.everyMs ?? PULSE_MS);
+  }
+}
+
+/** Rows mustn't change places under a pointer that is about to click on one. */
+function tick() {
+  if (content.querySelector("tbody :is(a, button):hover")) {
+    timer = setTimeout(tick, PULSE_MS);
+  } else {
+    refresh();
   }
 }
 

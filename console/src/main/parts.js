@@ -1,10 +1,10 @@
 // The pieces that pages are made of.
 
 /** @import { Child } from "./dom.js" */
-/** @import { Paged, Tone } from "./types.js" */
+/** @import { Amount, Paged, Tone } from "./types.js" */
 import { url } from "./api.js";
 import { h } from "./dom.js";
-import { words } from "./format.js";
+import { money, words } from "./format.js";
 import { icon } from "./icons.js";
 
 /** @type {Record<Tone, string>} The API's states, by how they are shown. */
@@ -29,6 +29,9 @@ export const quiet = (text) => h("span.quiet", {}, text);
 
 /** @param {string} text */
 export const code = (text) => h("code", {}, text);
+
+/** @type {(amount: Amount, currency: string) => Element} */
+export const sum = (amount, currency) => h("span", {}, h("strong", {}, money(amount, currency)), " ", quiet(currency));
 
 /** @param {string} id */
 export const checkoutLink = (id) => h("a.id", { href: url`#/checkouts/${id}` }, id);

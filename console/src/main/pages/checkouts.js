@@ -1,8 +1,8 @@
 /** @import { Checkout, CheckoutList, Place } from "../types.js" */
 import { get, url } from "../api.js";
 import { h } from "../dom.js";
-import { count, duration, money, plural, time, words } from "../format.js";
-import { badge, checkoutLink, empty, heading, here, notice, quiet, table, tabs } from "../parts.js";
+import { count, duration, plural, time, words } from "../format.js";
+import { badge, checkoutLink, empty, heading, here, notice, quiet, sum, table, tabs } from "../parts.js";
 
 /** @type {Record<string, string>} */
 export const CAUSES = {
@@ -18,7 +18,7 @@ export const CAUSES = {
 const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };
 
 /** @param {Checkout} checkout */
-const total = ({ total, currency }) => h("span", {}, h("strong", {}, money(total, currency)), " ", quiet(currency));
+const total = ({ total, currency }) => sum(total, currency);
 
 /** @param {Checkout} checkout */
 const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));

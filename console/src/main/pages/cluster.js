@@ -9,7 +9,7 @@ import { badge, code, figure, heading, quiet, section, table } from "../parts.js
 /** @typedef {{name: string, label: string, href: string, state: string, tone: Tone}} Spot */
 
 const MAX_NAMED_SPOTS = 36;
-const MAX_ROWS = 24;
+const MAX_ROWS = 30;
 
 /** @type {Tone[]} */
 const WORST_FIRST = ["bad", "warn", "busy", "plain", "good"];

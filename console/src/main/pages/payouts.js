@@ -3,7 +3,7 @@ import { may, startRun } from "../actions.js";
 import { get, search, url } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, money, time } from "../format.js";
-import { badge, button, code, empty, heading, notice, pager, quiet, section, table } from "../parts.js";
+import { badge, button, code, empty, heading, notice, pager, quiet, section, sum, table } from "../parts.js";
 
 /** @type {(holds: Hold[], title: string) => Element[]} */
 export const holdNotices = (holds, title) =>
@@ -19,11 +19,7 @@ const runTable = (runs) =>
   table(
     runs,
     [
-      [
-        "Paid",
-        (run) => [h("strong", {}, money(run.paid?.amount ?? 0, run.currency)), " ", quiet(run.currency)],
-        "number",
-      ],
+      ["Paid", (run) => sum(run.paid?.amount ?? 0, run.currency), "number"],
       ["Status", (run) => badge(run.status)],
       ["Run", (run) => code(run.id), "wide"],
       ["Examined", (run) => h("progress", { max: run.accounts || 1, value: run.accounts ? run.examined : 1 })],

@@ -157,7 +157,7 @@ export async function sandboxPage() {
       ),
       panel(
         "Surprises",
-        "What a real gateway springs on a finance team days later. Feed errors need traffic.",
+        "What a real gateway springs on you days later. Start some traffic first.",
         h("div.actions", {}, surprises),
       ),
     ),

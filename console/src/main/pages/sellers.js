@@ -17,6 +17,7 @@ import {
   quiet,
   section,
   sellerLink,
+  sum,
   table,
   tabs,
 } from "../parts.js";
@@ -137,7 +138,7 @@ async function payouts({ id, query }) {
     table(
       page.payouts,
       [
-        ["Amount", (each) => [h("strong", {}, money(each.amount, each.currency)), " ", quiet(each.currency)], "number"],
+        ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["Status", (each) => badge(each.status)],
         ["Payout", (each) => [code(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
         ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
@@ -154,11 +155,16 @@ export async function sellerPage(place) {
   /** @type {Promise<{holds: Hold[]}>} */
   const held = get(url`/v1/sellers/${id}/payout-holds`);
   const [{ balances }, { holds }] = await Promise.all([readBalances(id), held]);
-  const chosen = balances.find((each) => each.currency === query.get("currency")) ?? balances[0];
+  const [largest] = balances.toSorted((one, other) => Number(other.payable) - Number(one.payable));
+  const chosen = balances.find((each) => each.currency === query.get("currency")) ?? largest;
   if (!chosen) {
     return [empty("This seller has no entries", [code(id), " has never been credited. Ids are case-sensitive."])];
   }
   const { currency } = chosen;
+  // A payout may make another balance the largest, and the page shouldn't then change currency.
+  if (location.hash.split("?")[0] === url`#/sellers/${id}`) {
+    history.replaceState(null, "", here({ currency }));
+  }
   const showsPayouts = query.get("show") === "payouts";
   const page = url`#/sellers/${id}`;
   const views = Object.fromEntries(

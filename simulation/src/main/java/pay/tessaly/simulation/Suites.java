@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.console.Operator;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
@@ -58,6 +59,7 @@ public final class Suites {
                             world -> payments(world, 150, new Failover(world))),
                     50),
             new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
+            new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
     public static final List<Listed> ALL =

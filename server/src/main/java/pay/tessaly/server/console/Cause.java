@@ -9,11 +9,11 @@ import pay.tessaly.server.shard.Inspection;
 enum Cause {
     GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
             + "The call is repeated under the same key until the answer is definite."),
-    GATEWAY_ERROR("The gateway answers this key with an error. The operation is searched for, "
+    GATEWAY_ERROR("The call's key gives an error. The operation is searched for, "
             + "and gets a new key only once the old one provably moved no money."),
     GATEWAY_RATE_LIMIT("The gateway is at its rate limit, and the call is waiting for its turn."),
     GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
-    GATEWAY_CALL("A call to the gateway is under way, and no answer has been missed so far."),
+    GATEWAY_CALL("A call to the gateway is under way, and its answer isn't overdue yet."),
     LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
     CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout.");
 

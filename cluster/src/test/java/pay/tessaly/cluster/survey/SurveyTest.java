@@ -1,0 +1,192 @@
+package pay.tessaly.cluster.survey;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.route.Mail;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.service.Lane;
+
+class SurveyTest {
+    private static final long HOP_MS = 5;
+
+    private record Sum(long value) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.number(value);
+        }
+    }
+
+    /** Each node gives its own number. */
+    private record Numbers(int own) implements Topic<Sum> {
+        @Override
+        public String name() {
+            return "numbers";
+        }
+
+        @Override
+        public List<Part<Sum>> parts(Decoder question) {
+            return List.of(then -> then.accept(new Sum(own)));
+        }
+
+        @Override
+        public Sum nothing() {
+            return new Sum(0);
+        }
+
+        @Override
+        public Sum merge(Sum sum, Sum other, Decoder question) {
+            return new Sum(sum.value + other.value);
+        }
+
+        @Override
+        public Sum read(Decoder answer) {
+            return new Sum(answer.number());
+        }
+    }
+
+    private static final class VirtualLoop implements Loop {
+        private record Task(long atMs, Runnable work) {}
+
+        private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::atMs));
+        private final RandomGenerator random = new Random(1);
+        private long nowMs;
+
+        void runAll() {
+            for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+                nowMs = task.atMs;
+                task.work.run();
+            }
+        }
+
+        @Override
+        public long nowMs() {
+            return nowMs;
+        }
+
+        @Override
+        public long wallMs() {
+            return nowMs;
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable work) {
+            tasks.add(new Task(nowMs + delayMs, work));
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public void execute(Runnable work) {
+            schedule(0, work);
+        }
+    }
+
+    private final VirtualLoop loop = new VirtualLoop();
+    private final Map<String, Survey> nodes = new HashMap<>();
+    private final Map<String, Integer> packetsSent = new HashMap<>();
+    private final Set<String> dead = new HashSet<>();
+    private long tookMs;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 17, 18, 273, 1000})
+    void countsEveryNodeOnceAndBurdensNone(int count) {
+        start(count);
+
+        assertThat(ask().answered()).hasSize(count);
+        assertThat(packetsSent.values()).allMatch(packets -> packets <= Survey.BRANCHES + 1);
+        assertThat(packetsSent.values().stream().mapToInt(Integer::intValue).sum())
+                .isEqualTo(2 * (count - 1));
+        assertThat(tookMs).isLessThanOrEqualTo(6 * HOP_MS);
+    }
+
+    @Test
+    void aDeadNodeHidesOthersOnlyOnce() {
+        start(1000);
+        dead.add("1");
+
+        assertThat(ask().answered()).hasSize(1000 - 63);
+        assertThat(ask().answered()).hasSize(999).doesNotContain("1");
+        assertThat(tookMs).isLessThan(3 * Survey.LEVEL_WAIT_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void findsAllTheLivingWhenManyAreDead(int oneIn) {
+        start(1000);
+        IntStream.range(1, 1000).filter(node -> node % oneIn == 1).forEach(node -> dead.add("" + node));
+
+        ask();
+        ask();
+
+        assertThat(ask().answered()).hasSize(1000 - dead.size());
+    }
+
+    /** Also checks that the answer is of exactly the nodes that it names. */
+    private Survey.Result<Sum> ask() {
+        List<Survey.Result<Sum>> results = new ArrayList<>();
+        long startMs = loop.nowMs();
+        requireNonNull(nodes.get("0")).ask(new Numbers(0), _ -> {}, result -> {
+            results.add(result);
+            tookMs = loop.nowMs() - startMs;
+        });
+        loop.runAll();
+        assertThat(results).hasSize(1);
+        Survey.Result<Sum> result = results.getFirst();
+        assertThat(result.answered()).doesNotHaveDuplicates();
+        assertThat(result.answer().value)
+                .isEqualTo(result.answered().stream().mapToLong(Long::parseLong).sum());
+        return result;
+    }
+
+    private void start(int count) {
+        List<Member> members = IntStream.range(0, count)
+                .mapToObj(node -> new Member("" + node, "" + node, "", List.of(), 1, Member.State.ACTIVE))
+                .toList();
+        View view = new View();
+        view.adopt(new Placement(1, 1, true, members, List.of(), Map.of()));
+        for (Member member : members) {
+            Mail mail = new Mail(loop, view, (to, packet) -> carry(member.name(), to, packet));
+            Survey survey = new Survey(new Lane(0, loop, mail, new Router(0, loop, mail, view), view), member.name());
+            survey.offer(new Numbers(Integer.parseInt(member.name())));
+            nodes.put(member.name(), survey);
+        }
+    }
+
+    private void carry(String from, String to, byte[] packet) {
+        packetsSent.merge(from, 1, Integer::sum);
+        Decoder in = new Decoder(packet);
+        in.number();
+        if (!dead.contains(to)) {
+            loop.schedule(
+                    HOP_MS,
+                    () -> requireNonNull(nodes.get(to))
+                            .receive(from, Letter.read(in).body()));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+// Starts `tpay up` and uses its console in Chromium, as a newcomer would.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const PATIENCE_MS = 60_000;
+const MARKUP = `<img src=x onerror="document.title='run'">`;
+
+const folder = mkdtempSync(join(tmpdir(), "tpay-console-"));
+const executablePath = (process.env.PATH ?? "")
+  .split(delimiter)
+  .map((each) => join(each, "chromium"))
+  .find(existsSync);
+assert.ok(executablePath, "this test needs chromium on the PATH");
+
+const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
+const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
+page.setDefaultTimeout(PATIENCE_MS);
+
+/** @type {string[]} Script errors, and whatever the page's policy had to block. */
+const faults = [];
+page.on("pageerror", (error) => faults.push(error.message));
+page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+
+let base = "";
+let key = "";
+
+/** @type {(method: string, path: string, body?: object) => Promise<any>} */
+const api = async (method, path, body) =>
+  (
+    await fetch(base + path, { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) })
+  ).json();
+
+/** @param {string | RegExp} text */
+const see = (text) => page.getByText(text).first().waitFor();
+
+/** @param {string} name */
+const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
+
+/** @param {string} name */
+const open = (name) => page.getByRole("navigation", { name: "Pages" }).getByRole("link", { name }).click();
+
+/** @param {string} presented */
+async function signIn(presented) {
+  await page.getByLabel("API key").fill(presented);
+  await press("Continue");
+}
+
+before(async () => {
+  for await (const line of createInterface(up.stdout)) {
+    [, base = "", key = ""] = /Console: +(\S+)\/#key=(\S+)/.exec(line) ?? [];
+    if (base) {
+      up.stdout.resume();
+      return;
+    }
+  }
+  assert.fail("tpay up ended without printing the console's address");
+});
+
+after(async () => {
+  await browser.close();
+  if (up.kill()) {
+    await once(up, "exit");
+  }
+  rmSync(folder, { recursive: true });
+  assert.deepEqual(faults, []);
+});
+
+test("signing in takes a valid key, and so do the sandbox's controls", async () => {
+  assert.equal((await fetch(`${base}/v1/sandbox`, { method: "PUT", body: '{"kill": "n2"}' })).status, 401);
+  assert.match((await api("PUT", "/v1/sandbox", { weather: "hail" })).detail, /weather must be one of/);
+  await page.goto(base);
+  await signIn("wrong");
+  await see("doesn't know that key");
+  await signIn(key);
+  await see("Debits equal credits");
+});
+
+test("take a payment, refund some of it and pay the seller out", async () => {
+  await open("Sandbox");
+  await press("Make a checkout");
+  await press("Pay");
+  await see("2 entries posted to the ledger");
+  await press("Refund");
+  await page.getByLabel("Amount in USD").fill("5.005");
+  await press("Refund");
+  await see("Write the amount like");
+  await page.getByLabel("Amount in USD").fill("25.99");
+  await press("Refund");
+  await see("Refund paid for alder-books");
+  await page.getByRole("link", { name: "copperleaf" }).first().click();
+  await press("Pay out USD");
+  await page.getByLabel("Amount in USD").fill("8");
+  await press("Pay out");
+  await see("Closing: $0.30");
+  await open("Ledger");
+  await see("Balanced");
+});
+
+test("users' text stays text, and amounts keep their currency's digits", async () => {
+  const legs = [{ seller: "s", amount: 1250 }];
+  await api("PUT", "/v1/checkouts/odd", { shopper: "u", currency: "IQD", payment_method: MARKUP, legs });
+  await page.getByLabel("Checkout id").fill("odd");
+  await page.keyboard.press("Enter");
+  await see(MARKUP);
+  await see(/IQD\s1\.250/);
+  assert.equal(await page.locator(".page img").count(), 0);
+});
+
+test("find why a checkout is stuck, and re-drive it", async () => {
+  await open("Sandbox");
+  await press("Outage");
+  await see("Answers nothing at all");
+  await press("Make a checkout");
+  await press("Pay");
+  await see("Checkout saved");
+  await page.goto(`${base}/#/checkouts?show=stuck&for_s=0`);
+  await page.getByRole("row").filter({ hasText: "The gateway isn't answering" }).getByRole("link").click();
+  await see("Outcome unknown");
+  await press("Re-drive now");
+  await see("under the same keys");
+  await api("PUT", "/v1/sandbox", { weather: "healthy" });
+  await see("2 entries posted to the ledger");
+});
+
+test("kill a node and watch it come back", async () => {
+  await open("Sandbox");
+  await press("Kill");
+  await see("These figures leave out n3");
+  await press("Restart");
+  await page.locator("[data-node=n3]").getByText("Serving").waitFor();
+});
+
+test("a read-only key sees every page and is offered no action", async () => {
+  await press("Sign out");
+  await signIn((await api("POST", "/v1/keys", { name: "viewer", scope: "read-only" })).key);
+  for (const name of ["Overview", "Checkouts", "Sellers", "Reconciliation", "Cluster", "Payouts"]) {
+    await open(name);
+    await page.getByRole("heading", { name, level: 1 }).waitFor();
+  }
+  assert.equal(await page.getByRole("button", { name: "Start a run" }).count(), 0);
+});
