@@ -25,6 +25,12 @@ public record OperationRef(Kind kind, String owner, String part, int attempt) im
         public static final List<Kind> ALL = List.of(values());
     }
 
+    /** Unlike an enum's own hash, this is the same in every run, and so is the order of a map. */
+    @Override
+    public int hashCode() {
+        return 31 * (31 * owner.hashCode() + part.hashCode()) + kind.ordinal() + attempt;
+    }
+
     @Override
     public void write(Encoder out) {
         out.choice(kind).text(owner).text(part).number(attempt);

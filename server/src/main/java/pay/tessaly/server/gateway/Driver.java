@@ -1,7 +1,7 @@
 package pay.tessaly.server.gateway;
 
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,7 +30,7 @@ public final class Driver {
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
-    private final Map<OperationRef, Resolution> open = new LinkedHashMap<>();
+    private final Map<OperationRef, Resolution> open = new HashMap<>();
     private @Nullable CaptureGroup latestGroup;
 
     private final BooleanSupplier restored;
