@@ -75,9 +75,6 @@ public final class GatewayDesk {
 
     /** Why no new work should be accepted now, or null. */
     public @Nullable String whyFull() {
-        if (Boolean.getBoolean("tpay.admit.all")) {
-            return null;
-        }
         if (underWay.size() + newWork.size() * CALLS_PER_CHECKOUT > limit.callsPerSecond() * MAX_QUEUE_S) {
             return "the card gateway is at its rate limit";
         }
@@ -130,9 +127,7 @@ public final class GatewayDesk {
     void observe(Sighting sighting, long askedMs) {
         meters.called(sighting.result(), loop.nowMs() - askedMs);
         if (sighting == Sighting.Nothing.THROTTLED) {
-            if (!Boolean.getBoolean("tpay.backoff.only")) {
-                limit.onThrottled(loop.nowMs());
-            }
+            limit.onThrottled(loop.nowMs());
         } else if (sighting == Sighting.Nothing.NO_ANSWER) {
             troubleUntilMs = loop.nowMs() + TROUBLE_MS;
         } else if (limit.isOn()) {
