@@ -39,6 +39,12 @@ plant new-key-on-retry faults gateway/HttpGateway 'References.key(reference)' 'R
 plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
 plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
 
+# The finance team's work.
+plant hold-ignored finance finance/Holds 'return stopAll() || !on(seller).isEmpty();' 'return stopAll();'
+plant tax-remitted-twice finance finance/Remittances 'remitted.add(BigInteger.valueOf(asked.amount()))' 'BigInteger.valueOf(asked.amount())'
+plant adjusted-twice finance finance/Adjustments 'known != null' false
+plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
+
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule 'reports.size() < Shard.SLOTS - 1' false

@@ -3,6 +3,8 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,11 +24,14 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.cluster.store.Records;
 import tools.jackson.databind.JsonNode;
 
 /** The finance team's calls and commands, on one cluster. Each test keeps to a currency of its own. */
@@ -201,6 +207,51 @@ class FinanceIT {
         Path heads = folder.resolve("heads.json");
         Files.writeString(heads, Files.readString(heads).replaceFirst("[0-9a-f]{64}", "0".repeat(64)));
         assertThat(tpay(1, "verify", "--since=heads.json")).contains("differs from the earlier head");
+    }
+
+    @Test
+    void anEditOfOneReplicasFileIsFound() throws Exception {
+        String adjustment =
+                "{'debit':'platform:fees','credit':'platform:adjustments','currency':'NOK','amount':5,'reason':'honest'}";
+        call("PUT", "/v1/sellers/e/adjustments/a", adjustment);
+        // A verification makes each replica write its newest records out. A follower may need a second one.
+        for (int attempt = 0; !edit("honest", "forged"); attempt++) {
+            assertThat(attempt).isLessThan(5);
+            tpay(0, "verify");
+        }
+        try {
+            assertThat(tpay(1, "verify"))
+                    .contains(": the replica on n2: ", " differs from the replica on ")
+                    .doesNotContain(": the replica on n1: ", ": the replica on n3: ");
+        } finally {
+            edit("forged", "honest");
+        }
+    }
+
+    /** Changes the first record of n2 that has this text, and mends its checksum, as a forger would. */
+    private boolean edit(String from, String to) throws IOException {
+        try (Stream<Path> files = Files.find(folder.resolve("n2"), 3, (path, _) -> path.endsWith("history"))) {
+            for (Path file : files.toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                Decoder in = new Decoder(bytes, (int) Records.START, bytes.length);
+                int start = bytes.length - in.remaining();
+                for (Decoder record = in.checked(); record != null; record = in.checked()) {
+                    String text = new String(record.rest(), StandardCharsets.ISO_8859_1);
+                    if (text.contains(from)) {
+                        byte[] forged = text.replace(from, to).getBytes(StandardCharsets.ISO_8859_1);
+                        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+                            out.seek(start);
+                            out.write(new Encoder()
+                                    .checked(new Encoder().raw(forged, 0, forged.length))
+                                    .toBytes());
+                        }
+                        return true;
+                    }
+                    start = bytes.length - in.remaining();
+                }
+            }
+        }
+        return false;
     }
 
     @ParameterizedTest
