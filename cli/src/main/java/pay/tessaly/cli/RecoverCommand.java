@@ -5,11 +5,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "recover",
@@ -37,7 +39,7 @@ final class RecoverCommand implements Callable<Integer> {
         Instant backup = awaitReconciliation(node);
         List<String> payouts = new ArrayList<>();
         long[] others = {0};
-        Pages.forEach(node, BREAKS + "?limit=1000", "", "breaks", found -> {
+        forEachBreak(node, found -> {
             if (found.path("type").asString().equals("payout")
                     && found.path("cause").asString().equals("missing_in_ledger")
                     && found.has("seller")
@@ -80,5 +82,15 @@ final class RecoverCommand implements Callable<Integer> {
             }
             Thread.sleep(POLL);
         }
+    }
+
+    private static void forEachBreak(AdminClient node, Consumer<JsonNode> action) throws InterruptedException {
+        String after = "";
+        JsonNode page;
+        do {
+            page = node.require("GET", BREAKS + "?limit=1000&after=" + after, "");
+            page.path("breaks").forEach(action);
+            after = page.path("next").asString("");
+        } while (page.path("more").asBoolean());
     }
 }
