@@ -32,6 +32,15 @@ public record OperationRef(Kind kind, String owner, String part, int attempt) im
     }
 
     @Override
+    public boolean equals(Object other) {
+        return other instanceof OperationRef that
+                && kind == that.kind
+                && attempt == that.attempt
+                && owner.equals(that.owner)
+                && part.equals(that.part);
+    }
+
+    @Override
     public void write(Encoder out) {
         out.choice(kind).text(owner).text(part).number(attempt);
     }
