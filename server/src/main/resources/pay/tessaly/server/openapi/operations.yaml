@@ -74,6 +74,38 @@ calls:
     summary: Accept the gateway's callbacks under a new secret
     body: Rotation
     answers: {200: Rotated}
+  POST /v1/backup:
+    operationId: beginBackup
+    summary: Fix the moment of a backup, and get its manifest
+    description: For `tpay backup`.
+    answers: {200: BackupData}
+  GET /v1/backup/{shard}/image:
+    operationId: readBackupImage
+    summary: A piece of a shard's state at that moment
+    description: For `tpay backup`.
+    path: {shard: {type: integer, minimum: 1}}
+    parameters:
+      - {name: cut, in: query, required: true, description: From the manifest., schema: {$ref: Count}}
+      - {name: from, in: query, schema: {type: integer, minimum: 0}}
+    answers: {200: BackupData}
+  GET /v1/backup/{shard}/history:
+    operationId: readBackupHistory
+    summary: A piece of a shard's history
+    description: For `tpay backup`.
+    path: {shard: {type: integer, minimum: 1}}
+    parameters:
+      - {name: from, in: query, required: true, schema: {$ref: Count}}
+      - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 2}}
+    answers: {200: BackupData}
+  GET /v1/restore:
+    operationId: getRestore
+    summary: How far a restored cluster has caught up with the gateway
+    description: Any other cluster answers 404.
+    answers: {200: Restore}
+  DELETE /v1/restore:
+    operationId: finishRestore
+    summary: Stop searching the gateway before each new payment
+    answers: {200: RestoreEnd}
   POST /v1/gateway/events:
     operationId: takeGatewayCallback
     summary: For the card gateway's callbacks, signed as Standard Webhooks says
@@ -204,6 +236,23 @@ schemas:
     required: [previous_valid_until]
     properties:
       previous_valid_until: {$ref: Time}
+  BackupData:
+    type: object
+    required: [data]
+    properties:
+      data: {type: string, contentEncoding: base64}
+  Restore:
+    type: object
+    required: [backup_taken_at, caught_up, open_payout_breaks]
+    properties:
+      backup_taken_at: {$ref: Time}
+      caught_up: {type: boolean}
+      open_payout_breaks: {$ref: Count}
+  RestoreEnd:
+    type: object
+    required: [searching]
+    properties:
+      searching: {type: boolean}
   GatewayCallback:
     type: object
     required: [operation]
