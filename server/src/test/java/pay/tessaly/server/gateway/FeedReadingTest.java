@@ -1,0 +1,76 @@
+package pay.tessaly.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.OperationRef;
+
+/** What is taken from the gateway's own records, and what is refused. */
+class FeedReadingTest {
+    private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
+
+    private static HttpGateway.Endpoint answering(String body) {
+        return (_, _, then) -> then.accept(new Response(200, Headers.NONE, body.getBytes(UTF_8)));
+    }
+
+    @Test
+    void aChargebackThatASearchFindsStandsForItsCapture() {
+        String found = """
+                {"operations": [{"id": "op_back", "type": "chargeback", "status": "succeeded", "parent": "op_capture"}]}""";
+        List<Sighting> seen = new ArrayList<>();
+
+        new HttpGateway(List.of(answering(found)), "key", new References("test"))
+                .search(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), seen::add);
+
+        assertThat(seen).containsExactly(new Sighting.Decided(true, "op_capture"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "<html>down</html>",
+                HEADER + "2,op,capture,r,,USD,5,t",
+                HEADER + "1,op,capture,r,,USD,5",
+                HEADER + "1,op,fee,r,,USD,5,t",
+                HEADER + "1,op,capture,r,,USD,-5,t",
+                HEADER + "1,op,capture,r,,USD,0.5,t"
+            })
+    void anOddPageIsNeverTakenForTheEndOfTheFeed(String page) {
+        List<Iterator<Settlements.Row>> pages = new ArrayList<>();
+        new HttpSettlements(answering(page), "key").read(0, 10, pages::add, _ -> {});
+
+        assertThatThrownBy(() -> pages.getFirst().forEachRemaining(_ -> {})).isInstanceOf(MalformedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "test",
+                "test:c",
+                "test::",
+                "test:c:c1:s",
+                "other:c:c1:s:1",
+                "test2:c:c1:s:1",
+                "test:q:c1:s:1",
+                "test:c:c#s:s:1",
+                "test:c:c/r:s:1",
+                "test:c::s:1",
+                "test:c:c1:s:1:2",
+                "test:c:c1:s:"
+            })
+    void aReferenceThatTheClusterDidNotMakeNamesNoSaga(String reference) {
+        assertThat(new References("test").parse(reference)).isNull();
+    }
+}
