@@ -17,7 +17,7 @@ const MAX_GAP_MS = 8000;
 /** The lowest round number that isn't below the value. @param {number} value */
 function ceiling(value) {
   const power = 10 ** Math.floor(Math.log10(value));
-  return ([1, 2, 3, 4, 6, 8].find((step) => step * power >= value) ?? 10) * power;
+  return ([1, 1.5, 2, 3, 4, 6, 8].find((step) => step * power >= value) ?? 10) * power;
 }
 
 /** @type {(series: Series, x: (at: string) => number, top: number) => Element} */
@@ -49,7 +49,7 @@ export function chart(title, show, all) {
   const latest = history.at(-1);
   const endMs = Date.parse(latest?.at ?? "");
   const spanMs = Math.min(HISTORY_MS, Math.max(MIN_SPAN_MS, endMs - Date.parse(history[0]?.at ?? "")));
-  const top = ceiling(Math.max(1, ...all.flatMap((series) => history.map((each) => 1.1 * (series.value(each) ?? 0)))));
+  const top = ceiling(Math.max(2, ...all.flatMap((series) => history.map((each) => 1.1 * (series.value(each) ?? 0)))));
   /** @param {string} at */
   const x = (at) => WIDTH * (1 - (endMs - Date.parse(at)) / spanMs);
   /** @type {(series: Series, overview?: Overview) => string} */

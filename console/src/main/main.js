@@ -24,6 +24,7 @@ import { requireSession } from "./sign-in.js";
 /** @typedef {{name: IconName, everyMs: number, show: (place: Place) => Promise<Child[]>}} Page */
 
 const PULSE_MS = 2000;
+const MAX_HOVER_DELAYS = 4;
 
 await requireSession();
 
@@ -87,14 +88,14 @@ async function refresh() {
   }
   if (mine === turn) {
     content.toggleAttribute("data-loading", false);
-    timer = setTimeout(tick, page?.everyMs ?? PULSE_MS);
+    timer = setTimeout(() => tick(), page?.everyMs ?? PULSE_MS);
   }
 }
 
 /** Rows mustn't change places under a pointer that is about to click on one. */
-function tick() {
-  if (content.querySelector("tbody :is(a, button):hover")) {
-    timer = setTimeout(tick, PULSE_MS);
+function tick(delaysLeft = MAX_HOVER_DELAYS) {
+  if (delaysLeft > 0 && content.querySelector("tbody :is(a, button):hover")) {
+    timer = setTimeout(() => tick(delaysLeft - 1), PULSE_MS);
   } else {
     refresh();
   }

@@ -16,7 +16,7 @@ const link = (href, label) => h("a.button", { href }, label);
 export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) {
   const silent = cluster.silent_nodes;
   const names = silent.slice(0, NAMES_SHOWN).join(", ") + (silent.length > NAMES_SHOWN ? " and others" : "");
-  const map = link("#/cluster", "See the cluster");
+  const map = () => link("#/cluster", "See the cluster");
   return [
     books === "unbalanced" &&
       notice(
@@ -30,10 +30,10 @@ export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) 
         "bad",
         `No leader for ${plural(cluster.leaderless_shards, "shard")}`,
         "Their requests are refused, and can be sent again.",
-        map,
+        map(),
       ),
     silent.length > 0 &&
-      notice("warn", `${plural(silent.length, "node")} didn't answer`, `These figures leave out ${names}.`, map),
+      notice("warn", `${plural(silent.length, "node")} didn't answer`, `These figures leave out ${names}.`, map()),
     (gateway.health === "degraded" || gateway.health === "down") &&
       notice(
         toneOf(gateway.health),
