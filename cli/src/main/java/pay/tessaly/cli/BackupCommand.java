@@ -10,10 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(
-        name = "backup",
-        description =
-                "Copy a running cluster, as of one moment, into a new folder. Needs an admin key in TPAY_ADMIN_KEY.")
+@Command(name = "backup", description = "Copy a running cluster, as of one moment, into a new folder.")
 final class BackupCommand implements Callable<Integer> {
     @Mixin
     private NodeAccess access;

@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import java.io.PrintStream;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -11,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
 record ClusterReport(JsonNode json) {
-    private static final int MAX_SHARDS_SHOWN = 40;
+    private static final int MAX_SHARDS_SHOWN = 8;
 
     Stream<JsonNode> nodes() {
         return json.path("nodes").valueStream();
@@ -62,9 +63,13 @@ record ClusterReport(JsonNode json) {
                     leaders.getOrDefault(name, 0L).toString()));
         });
         rows.print(out);
-        shards().filter(shard -> !isWhole(shard) || shard.has("move"))
-                .limit(MAX_SHARDS_SHOWN)
-                .forEach(shard -> out.println(describe(shard)));
+        List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
+                .sorted(Comparator.comparing(shard -> shard.has("leader")))
+                .toList();
+        notable.stream().limit(MAX_SHARDS_SHOWN).forEach(shard -> out.println(describe(shard)));
+        if (notable.size() > MAX_SHARDS_SHOWN) {
+            out.println("And " + (notable.size() - MAX_SHARDS_SHOWN) + " more, which --json lists.");
+        }
         out.printf(
                 "Cluster %s has %d nodes and %d shards: %d without a leader, %d short of a replica, %d moving.%n",
                 json.path("cluster").asString(),

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "init", description = "Found a cluster on nodes that have joined each other. Needs TPAY_ADMIN_KEY.")
+@Command(name = "init", description = "Found a cluster on nodes that have joined each other.")
 final class InitCommand implements Callable<Integer> {
     @Mixin
     private NodeAccess access;

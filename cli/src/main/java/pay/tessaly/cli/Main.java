@@ -4,16 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
-import pay.tessaly.gateway.GatewayCommand;
 import pay.tessaly.http.Trust;
-import pay.tessaly.load.LoadCommand;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
-import pay.tessaly.server.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of every process. */
 @Command(
@@ -21,43 +20,19 @@ import picocli.CommandLine.ScopeType;
         description = "Tessaly Pay, a sharded payment backbone.",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        versionProvider = Main.Version.class,
-        subcommands = {
-            DemoCommand.class,
-            UpCommand.class,
-            NodeCommand.class,
-            InitCommand.class,
-            ClusterCommand.class,
-            LoadCommand.class,
-            BenchCommand.class,
-            GatewayCommand.class,
-            CheckoutCommands.class,
-            BalanceCommand.class,
-            PayoutCommands.class,
-            LedgerCommands.class,
-            PayoutRunCommands.class,
-            PayoutHoldCommands.class,
-            VerifyCommand.class,
-            CertsCommand.class,
-            ReconcileCommand.class,
-            BreaksCommand.class,
-            LateFactsCommand.class,
-            EventsCommand.class,
-            WebhooksCommand.class,
-            BackupCommand.class,
-            RestoreCommand.class,
-            RecoverCommand.class,
-            KeysCommand.class,
-            RotateWebhookSecretCommand.class,
-            IntakeCommand.Pause.class,
-            IntakeCommand.Resume.class
-        })
+        versionProvider = Main.Version.class)
 public final class Main {
+    private static final int HELP_COLUMNS = 100;
+
     private Main() {}
 
     public static void main(String[] arguments) {
         trustAuthority();
-        System.exit(new CommandLine(new Main())
+        CommandLine tpay = new CommandLine(new Main());
+        Commands.addTo(tpay, arguments.length == 0 ? "" : arguments[0]);
+        System.exit(tpay.setExpandAtFiles(false)
+                .setUsageHelpWidth(HELP_COLUMNS)
+                .setParameterExceptionHandler((misuse, _) -> explain(misuse))
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
                 .execute(arguments));
@@ -73,6 +48,20 @@ public final class Main {
             System.err.println("tpay: " + Trust.VARIABLE + ": " + unreadable.getMessage());
             System.exit(1);
         }
+    }
+
+    /** The cause alone, since a page of usage would push it off the screen. A bare group gets its list of commands. */
+    private static int explain(ParameterException misuse) {
+        CommandLine command = misuse.getCommandLine();
+        String name = command.getCommandSpec().qualifiedName();
+        if (!command.getSubcommands().isEmpty()
+                && command.getUnmatchedArguments().isEmpty()) {
+            command.usage(command.getErr());
+        }
+        command.getErr().println(name + ": " + misuse.getMessage());
+        UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+        command.getErr().println("See `" + name + " --help`.");
+        return CommandLine.ExitCode.USAGE;
     }
 
     private static int explain(Exception failure, CommandLine command) throws Exception {

@@ -59,7 +59,7 @@ final class UpCommand implements Callable<Integer> {
                   Console:  %s/#key=%s
                   Nodes:    %s
                   Key:      %s
-                  Gateway:  %s (simulated; it forgets its operations when stopped)
+                  Gateway:  %s (simulated)
                   Data:     %s
 
                 Try a checkout:
@@ -75,6 +75,7 @@ final class UpCommand implements Callable<Integer> {
                   ./tpay checkout refund order-2 refund-1 --seller s-17 --amount 500
                   ./tpay payout create s-17 payout-1 --currency USD --amount 1000
                   ./tpay balance s-17
+                  ./tpay sandbox --help      # start traffic, break the gateway, kill a node
 
                 Ctrl-C stops everything and keeps the data.
                 """,

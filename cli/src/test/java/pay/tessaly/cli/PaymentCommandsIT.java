@@ -93,6 +93,16 @@ class PaymentCommandsIT {
     }
 
     @Test
+    void anOutageIsExplainedAndThenEnds() throws Exception {
+        String buy = BUY.formatted("outage", "tok_visa", "s-5:100");
+        tpay(0, "sandbox weather outage");
+        tpay(3, buy + " --wait 1");
+        assertThat(tpay(0, "checkout timeline outage")).containsPattern("authorization +100 +open");
+        tpay(0, "sandbox weather healthy");
+        tpay(0, buy + " --wait 120");
+    }
+
+    @Test
     void elsewhereTheCommandsNeedTheExports() throws Exception {
         Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
         assertThat(Tpay.start(elsewhere, "balance", "s-0").expectExit(1)).contains("set TPAY_URL");

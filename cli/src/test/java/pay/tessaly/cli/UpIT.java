@@ -44,6 +44,10 @@ class UpIT {
             assertThat(balance.json().path("balance").asLong(0))
                     .as(balance.text())
                     .isEqualTo(2599 - 260 - 193);
+            // These need the gateway to remember the capture, and its feed to go on where it was.
+            Tpay.start(folder, "checkout", "refund", "order-1", "r", "--seller=s-17", "--amount=99")
+                    .expectExit(0);
+            assertThat(Tpay.start(folder, "reconcile").expectExit(0)).containsPattern("USD +2500 +2500");
 
             try (Tpay init =
                     Tpay.start(folder, Map.of(Secrets.ADMIN_KEY_VARIABLE, key), "init", "--url=" + url, "--nodes=3")) {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** Runs the simulated gateway until the process is stopped. */
 @Command(
         name = "gateway",
-        description = "Runs the simulated card gateway. Its faults can be changed while it runs, under /sim/.",
+        description = "Run the simulated card gateway. Its faults can be changed while it runs, under /sim/.",
         footer = "It reads TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET from the environment.",
         showDefaultValues = true)
 public final class GatewayCommand implements Callable<Integer> {
@@ -49,6 +49,12 @@ public final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--tls", paramLabel = "DIR", description = "Serve TLS with this folder from `tpay certs`.")
     private @Nullable Path tls;
 
+    @Option(
+            names = "--state",
+            paramLabel = "FILE",
+            description = "Keep its operations here from an orderly stop to the next start.")
+    private @Nullable Path state;
+
     @Override
     public Integer call() throws InterruptedException {
         InetSocketAddress address;
@@ -65,10 +71,14 @@ public final class GatewayCommand implements Callable<Integer> {
                     threads,
                     secret("TPAY_GATEWAY_KEY"),
                     secret("TPAY_WEBHOOK_SECRET"),
-                    schedule);
+                    schedule,
+                    state == null ? null : new StateFile(state));
         } catch (IllegalArgumentException | UncheckedIOException e) {
             spec.commandLine().getErr().println("tpay gateway: " + e.getMessage());
             return CommandLine.ExitCode.USAGE;
+        }
+        if (state != null) {
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         }
         try (server) {
             spec.commandLine()

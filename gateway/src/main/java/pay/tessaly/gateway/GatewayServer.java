@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gateway.rules.SimulatedGateway;
 import pay.tessaly.http.EventLoops;
@@ -16,11 +17,13 @@ public final class GatewayServer implements AutoCloseable {
     /** Enough that threads rarely meet, and that no rehash at 120 million keys takes more than milliseconds. */
     private static final int STRIPES = 1024;
 
+    private final SimulatedGateway gateway;
+    private final @Nullable StateFile state;
     private final EventLoopGroup loops;
     private final HttpServer server;
 
     public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
-        this(address, null, threads, key, webhookSecret, schedule);
+        this(address, null, threads, key, webhookSecret, schedule, null);
     }
 
     GatewayServer(
@@ -29,10 +32,15 @@ public final class GatewayServer implements AutoCloseable {
             int threads,
             String key,
             String webhookSecret,
-            Schedule schedule) {
-        // Ids don't follow the seed: several processes, and one that was restarted, must never issue the same id.
-        var gateway = new SimulatedGateway(key, webhookSecret, new SecureRandom().nextLong(), STRIPES);
+            Schedule schedule,
+            @Nullable StateFile state) {
+        this.state = state;
         WallClock clock = WallClock.start();
+        LongFunction<SimulatedGateway> withSalt = salt -> new SimulatedGateway(key, webhookSecret, salt, STRIPES);
+        // Ids don't follow the seed: several processes, and one that has forgotten, must never issue the same id.
+        gateway = state != null && state.exists()
+                ? state.load(withSalt, clock.nowUs())
+                : withSalt.apply(new SecureRandom().nextLong());
         gateway.schedule(schedule, clock.nowUs());
         loops = EventLoops.create("gateway", threads);
         try {
@@ -40,6 +48,9 @@ public final class GatewayServer implements AutoCloseable {
         } catch (UncheckedIOException e) {
             stopLoops();
             throw e;
+        }
+        if (state != null) {
+            state.forget();
         }
     }
 
@@ -51,6 +62,9 @@ public final class GatewayServer implements AutoCloseable {
     public void close() {
         server.close();
         stopLoops();
+        if (state != null) {
+            state.save(gateway);
+        }
     }
 
     private void stopLoops() {

@@ -39,7 +39,7 @@ public final class LocalCluster implements Closeable {
 
     /**
      * What to start. {@code folder} gets a data folder for each node and a log for each process. {@code relayed} sends
-     * the traffic between nodes through {@link Relays}.
+     * the traffic between nodes through {@link Relays}. The gateway of a {@code lasting} cluster keeps its operations when stopped.
      */
     public record Spec(
             Path folder,
@@ -48,9 +48,10 @@ public final class LocalCluster implements Closeable {
             Secrets secrets,
             @Nullable CpuSet nodeCpus,
             Duration gatewayKeyTtl,
-            boolean relayed) {
+            boolean relayed,
+            boolean lasting) {
         public static Spec plain(Path folder, Ports ports, Secrets secrets) {
-            return new Spec(folder, Shape.SMALLEST, ports, secrets, null, Duration.ofHours(24), false);
+            return new Spec(folder, Shape.SMALLEST, ports, secrets, null, Duration.ofHours(24), false, true);
         }
     }
 
@@ -156,11 +157,15 @@ public final class LocalCluster implements Closeable {
     }
 
     private List<String> gatewayArguments() {
-        return List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "gateway",
                 "--listen=" + Ports.address(spec.ports().gateway()),
                 "--key-ttl=" + keyTtl(),
-                "--callback=" + commaList(nodes.size(), node -> url(spec.ports().http(node))));
+                "--callback=" + commaList(nodes.size(), node -> url(spec.ports().http(node)))));
+        if (spec.lasting()) {
+            arguments.add("--state=" + spec.folder().resolve("gateway.state"));
+        }
+        return arguments;
     }
 
     private LocalNode node(int index) {

@@ -1,6 +1,9 @@
 package pay.tessaly.gateway.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -227,5 +230,30 @@ final class Book {
 
     private Object lock(Operation operation) {
         return familyLocks[Math.floorMod(HashCommon.mix(root(operation).handle()), familyLocks.length)];
+    }
+
+    void save(DataOutput out) throws IOException {
+        log.save(out);
+        feed.save(out);
+        byReference.save(out);
+        faultedReferences.save(out);
+    }
+
+    /** Calls and decisions that were under way end now, since their timers are gone. */
+    void load(DataInput in, long nowUs) throws IOException {
+        log.load(in);
+        feed.load(in);
+        byReference.load(in);
+        faultedReferences.load(in);
+        for (int page = 0; page < log.pages(); page++) {
+            for (Operation operation : log.page(page)) {
+                if (!operation.has(Mark.ANSWERED)) {
+                    endFirstCall(operation, !operation.isReal(), nowUs);
+                }
+                if (operation.status() == OperationStatus.PENDING) {
+                    decide(operation, nowUs);
+                }
+            }
+        }
     }
 }

@@ -1,5 +1,8 @@
 package pay.tessaly.gateway.rules;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -55,5 +58,21 @@ final class HandleTable {
 
     private int slots() {
         return table.capacity() / SLOT_BYTES;
+    }
+
+    void save(DataOutput out) throws IOException {
+        out.writeInt(size);
+        for (int at = 0; at < table.capacity(); at += SLOT_BYTES) {
+            if (table.getInt(at + Long.BYTES) != 0) {
+                out.writeLong(table.getLong(at));
+                out.writeInt(table.getInt(at + Long.BYTES));
+            }
+        }
+    }
+
+    void load(DataInput in) throws IOException {
+        for (int left = in.readInt(); left > 0; left--) {
+            put(in.readLong(), in.readInt());
+        }
     }
 }

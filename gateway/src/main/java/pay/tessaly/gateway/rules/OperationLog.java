@@ -1,5 +1,8 @@
 package pay.tessaly.gateway.rules;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -86,5 +89,32 @@ final class OperationLog {
 
     private static int sizeOf(int labelBytes) {
         return Math.ceilDiv(Operation.HEAD_BYTES + labelBytes, UNIT_BYTES) * UNIT_BYTES;
+    }
+
+    synchronized void save(DataOutput out) throws IOException {
+        out.writeInt(current);
+        for (int page = 0; page < current; page++) {
+            List<Operation> operations = page(page);
+            out.writeInt(operations.size());
+            for (Operation operation : operations) {
+                byte[] bytes = new byte[sizeOf(operation.labelBytes())];
+                operation.chunk().get(operation.at(), bytes);
+                out.writeBoolean(operation.isReal());
+                out.writeInt(bytes.length);
+                out.write(bytes);
+            }
+        }
+    }
+
+    /** Appending the same sizes in the same order gives the same handles. */
+    void load(DataInput in) throws IOException {
+        for (int pages = in.readInt(); pages > 0; pages--) {
+            for (int left = in.readInt(); left > 0; left--) {
+                boolean real = in.readBoolean();
+                byte[] bytes = new byte[in.readInt()];
+                in.readFully(bytes);
+                append(bytes, real);
+            }
+        }
     }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -141,5 +144,25 @@ final class SettlementFeed {
         boolean plain =
                 text.indexOf(',') < 0 && text.indexOf('"') < 0 && text.indexOf('\n') < 0 && text.indexOf('\r') < 0;
         return plain ? text : '"' + text.replace("\"", "\"\"") + '"';
+    }
+
+    /** The rows stay as they were read. Breaks that have yet to be planted are dropped. */
+    synchronized void save(DataOutput out) throws IOException {
+        out.writeLong(size);
+        for (long row = 0; row < size; row++) {
+            out.writeInt(handleAt(row));
+            out.writeUTF(misprints.containsKey(row) ? misprints.get(row).name() : "");
+        }
+    }
+
+    synchronized void load(DataInput in) throws IOException {
+        fixedRows = in.readLong();
+        for (long row = 0; row < fixedRows; row++) {
+            push(in.readInt());
+            String misprint = in.readUTF();
+            if (!misprint.isEmpty()) {
+                misprints.put(row, FeedBreak.Kind.valueOf(misprint));
+            }
+        }
     }
 }

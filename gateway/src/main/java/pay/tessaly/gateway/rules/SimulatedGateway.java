@@ -2,6 +2,9 @@ package pay.tessaly.gateway.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import javax.crypto.spec.SecretKeySpec;
@@ -29,6 +32,7 @@ public final class SimulatedGateway {
     final TextIndex keys;
     final Counters counters = new Counters();
 
+    private final long salt;
     private final byte[] authorization;
     private final SecretKeySpec webhookSecret;
     private final TokenBucket capacity = new TokenBucket();
@@ -45,6 +49,7 @@ public final class SimulatedGateway {
     public SimulatedGateway(String key, String webhookSecret, long salt, int stripes) {
         this.authorization = ("Bearer " + key).getBytes(UTF_8);
         this.webhookSecret = parseSecret(webhookSecret);
+        this.salt = salt;
         this.book = new Book(salt, stripes);
         this.keys = new TextIndex(stripes);
     }
@@ -113,5 +118,21 @@ public final class SimulatedGateway {
             throw new IllegalArgumentException("The webhook secret must be whsec_ followed by Base64");
         }
         return new SecretKeySpec(Base64.getDecoder().decode(secret.substring(SECRET_PREFIX.length())), "HmacSHA256");
+    }
+
+    public long salt() {
+        return salt;
+    }
+
+    /** Writes its operations and keys. No thread may be serving it. */
+    public void save(DataOutput out) throws IOException {
+        book.save(out);
+        keys.save(out);
+    }
+
+    /** For a new gateway with the salt and stripes of the one that was saved. */
+    public void load(DataInput in, long nowUs) throws IOException {
+        book.load(in, nowUs);
+        keys.load(in);
     }
 }

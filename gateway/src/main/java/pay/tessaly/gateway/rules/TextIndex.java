@@ -1,6 +1,9 @@
 package pay.tessaly.gateway.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -45,5 +48,17 @@ final class TextIndex {
             hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
         }
         return HashCommon.murmurHash3(hash);
+    }
+
+    void save(DataOutput out) throws IOException {
+        for (HandleTable stripe : stripes) {
+            stripe.save(out);
+        }
+    }
+
+    void load(DataInput in) throws IOException {
+        for (HandleTable stripe : stripes) {
+            stripe.load(in);
+        }
     }
 }

@@ -1,0 +1,85 @@
+package pay.tessaly.cli;
+
+import java.util.List;
+import pay.tessaly.gateway.GatewayCommand;
+import pay.tessaly.load.LoadCommand;
+import pay.tessaly.server.NodeCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.Model.UsageMessageSpec;
+
+/** Every command, in the groups that {@code --help} shows. */
+final class Commands {
+    private record Group(String title, Class<?>... commands) {}
+
+    private static final List<Group> GROUPS = List.of(
+            new Group("Try it", DemoCommand.class, UpCommand.class, SandboxCommands.class),
+            new Group(
+                    "Payments",
+                    CheckoutCommands.class,
+                    BalanceCommand.class,
+                    PayoutCommands.class,
+                    EventsCommand.class,
+                    WebhooksCommand.class),
+            new Group(
+                    "Finance",
+                    LedgerCommands.class,
+                    PayoutRunCommands.class,
+                    PayoutHoldCommands.class,
+                    ReconcileCommand.class,
+                    BreaksCommand.class,
+                    LateFactsCommand.class,
+                    VerifyCommand.class),
+            new Group(
+                    "Run a cluster",
+                    NodeCommand.class,
+                    InitCommand.class,
+                    ClusterCommand.class,
+                    CertsCommand.class,
+                    KeysCommand.class,
+                    RotateWebhookSecretCommand.class,
+                    IntakeCommand.Pause.class,
+                    IntakeCommand.Resume.class,
+                    BackupCommand.class,
+                    RestoreCommand.class,
+                    RecoverCommand.class),
+            new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class));
+
+    private Commands() {}
+
+    /** Adds only the command with this name, if there is one, since reading all their flags would slow every start. */
+    static void addTo(CommandLine tpay, String name) {
+        List<Class<?>> all = all();
+        List<Class<?>> named =
+                all.stream().filter(command -> nameOf(command).equals(name)).toList();
+        (named.isEmpty() ? all : named).forEach(tpay::addSubcommand);
+        tpay.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING, _ -> "");
+        tpay.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Commands::list);
+    }
+
+    static List<Class<?>> all() {
+        return GROUPS.stream()
+                .<Class<?>>flatMap(group -> List.of(group.commands).stream())
+                .toList();
+    }
+
+    static String nameOf(Class<?> command) {
+        return command.getAnnotation(Command.class).name();
+    }
+
+    /** Each command with the first sentence of its description. */
+    private static String list(Help help) {
+        StringBuilder text = new StringBuilder();
+        for (Group group : GROUPS) {
+            text.append("%n%s:%n".formatted(group.title));
+            for (Class<?> command : group.commands) {
+                String description = command.getAnnotation(Command.class).description()[0];
+                text.append(
+                        "  %-22s %s%n".formatted(nameOf(command), description.split("(?<=\\.) ", 2)[0]));
+            }
+        }
+        return text.append("%nRun `tpay COMMAND --help` for more.%n".formatted())
+                .toString();
+    }
+}
