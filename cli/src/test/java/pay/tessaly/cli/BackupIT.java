@@ -199,7 +199,13 @@ class BackupIT {
     private static List<String> column(AdminClient admin, String path, String field, Predicate<JsonNode> which)
             throws InterruptedException {
         List<JsonNode> items = new ArrayList<>();
-        Pages.forEach(admin, path, "", field, items::add);
+        String after = "";
+        for (boolean more = true; more; ) {
+            JsonNode page = admin.require("GET", path + "&after=" + after, "");
+            page.path(field).forEach(items::add);
+            after = page.path("next").asString("");
+            more = page.path("more").asBoolean(page.has("next"));
+        }
         return items.stream()
                 .filter(which)
                 .map(item -> item.path("gateway_operation").asString())
