@@ -31,14 +31,7 @@ class ReshapeIT {
     @Test
     void growsRestartsAndShrinksWhileServing() throws Exception {
         var spec = new LocalCluster.Spec(
-                folder,
-                new Founding.Shape(3, 5, 5),
-                Ports.random(5),
-                secrets,
-                null,
-                Duration.ofHours(24),
-                false,
-                false);
+                folder, new Founding.Shape(3, 5, 5), Ports.random(5), secrets, null, Duration.ofHours(24), false);
         try (LocalCluster cluster = new LocalCluster(spec)) {
             cluster.start();
             LocalNode first = cluster.nodes().get(0);

@@ -119,7 +119,6 @@ public record Bench(
                 Duration.ofSeconds((long) workload.gatewayKeyTtlS().orElse((double) USUAL_KEY_TTL.toSeconds()));
         // Relays cost time and CPU, so only a run that needs them gets them.
         boolean relayed = workload.nodeFaults().stream().anyMatch(fault -> fault.kind() == NodeFault.Kind.ISOLATE);
-        return new LocalCluster.Spec(
-                folder, shape, Ports.random(shape.nodes()), secrets, nodeCpus, keyTtl, relayed, false);
+        return new LocalCluster.Spec(folder, shape, Ports.random(shape.nodes()), secrets, nodeCpus, keyTtl, relayed);
     }
 }

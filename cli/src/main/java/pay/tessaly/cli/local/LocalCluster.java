@@ -50,6 +50,18 @@ public final class LocalCluster implements Closeable {
             Duration gatewayKeyTtl,
             boolean relayed,
             boolean lasting) {
+        /** For one run. */
+        public Spec(
+                Path folder,
+                Shape shape,
+                Ports ports,
+                Secrets secrets,
+                @Nullable CpuSet nodeCpus,
+                Duration gatewayKeyTtl,
+                boolean relayed) {
+            this(folder, shape, ports, secrets, nodeCpus, gatewayKeyTtl, relayed, false);
+        }
+
         public static Spec plain(Path folder, Ports ports, Secrets secrets) {
             return new Spec(folder, Shape.SMALLEST, ports, secrets, null, Duration.ofHours(24), false, true);
         }
