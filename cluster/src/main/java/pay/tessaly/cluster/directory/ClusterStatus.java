@@ -1,9 +1,9 @@
 package pay.tessaly.cluster.directory;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -11,9 +11,9 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 
-/** The placement, with the replicas of each node that is alive. */
+/** The placement, with the replicas of each node that is alive, in the order in which they were heard. */
 public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>> alive) implements Encodable {
-    /** For each shard, the slot of its live leader or {@link Shard#NO_SLOT}. */
+    /** For each shard, the slot of its live leader or {@link Shard#NO_SLOT}. A node that has just died is outbid by the later word of its successor. */
     public int[] leaders() {
         int[] slots = new int[placement.shards().size()];
         Arrays.fill(slots, Shard.NO_SLOT);
@@ -32,7 +32,7 @@ public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>
     }
 
     public static ClusterStatus read(Decoder in) {
-        ClusterStatus status = new ClusterStatus(Placement.read(in), new TreeMap<>());
+        ClusterStatus status = new ClusterStatus(Placement.read(in), new LinkedHashMap<>());
         for (int left = in.count(); left > 0; left--) {
             status.alive.put(in.text(), in.list(ReplicaStatus::read));
         }

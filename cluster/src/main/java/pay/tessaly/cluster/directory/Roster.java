@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -95,9 +96,10 @@ final class Roster implements Health {
         return null;
     }
 
-    /** The last heartbeat of each live node. */
+    /** The last heartbeat of each live node, oldest first. */
     Stream<DirectoryQuery.Heartbeat> alive() {
         return heard.values().stream()
+                .sorted(Comparator.comparingLong(Heard::atMs))
                 .map(Heard::heartbeat)
                 .filter(last -> of(last.member().name()).isAlive());
     }

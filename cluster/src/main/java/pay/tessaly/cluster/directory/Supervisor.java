@@ -2,9 +2,9 @@ package pay.tessaly.cluster.directory;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -74,7 +74,7 @@ final class Supervisor implements Tenure {
     }
 
     private ClusterStatus status() {
-        Map<String, List<ReplicaStatus>> alive = new TreeMap<>();
+        Map<String, List<ReplicaStatus>> alive = new LinkedHashMap<>();
         roster.alive().forEach(last -> alive.put(last.member().name(), last.replicas()));
         return new ClusterStatus(directory.placement(), alive);
     }
