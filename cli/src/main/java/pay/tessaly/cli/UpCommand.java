@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
+import pay.tessaly.cli.local.UpState;
 import pay.tessaly.cli.sandbox.Sandbox;
 import pay.tessaly.cli.sandbox.SandboxServer;
 import pay.tessaly.server.console.SandboxRoutes;

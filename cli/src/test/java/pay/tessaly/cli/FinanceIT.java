@@ -7,14 +7,10 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -26,37 +22,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
-import pay.tessaly.cli.local.LocalCluster;
-import pay.tessaly.cli.local.Ports;
-import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cluster.store.Records;
 import tools.jackson.databind.JsonNode;
 
 /** The finance team's calls and commands, on one cluster. Each test keeps to a currency of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FinanceIT {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    private final Secrets secrets = Secrets.fresh();
-    private Path folder;
-    private LocalCluster cluster;
-    private AdminClient node;
+    private Market market;
 
     @BeforeAll
-    void start(@TempDir Path temporary) throws IOException, InterruptedException {
-        folder = temporary;
-        cluster = new LocalCluster(LocalCluster.Spec.plain(folder, Ports.random(3), secrets));
-        cluster.start();
-        node = cluster.admin(cluster.nodes().getFirst());
+    void start(@TempDir Path folder) throws IOException, InterruptedException {
+        market = new Market(folder);
     }
 
     @AfterAll
     void stop() throws IOException {
-        List<String> crashes = cluster.crashes();
-        cluster.close();
-        assertThat(crashes).isEmpty();
+        market.close();
     }
 
     @Test
@@ -70,52 +52,57 @@ class FinanceIT {
                             .mapToObj(each -> "r" + each)
                             .toList());
         }
-        tpay(0, "payout-hold", "place", "kyc", "--seller=r7", "--reason=papers missing");
-        call("PUT", "/v1/sellers/r8/payouts/early?wait=30", "{'currency':'USD','amount':800}");
-        assertThat(call("PUT", "/v1/sellers/r7/payouts/direct", "{'currency':'USD','amount':1}")
+        market.tpay(0, "payout-hold", "place", "kyc", "--seller=r7", "--reason=papers missing");
+        market.call("PUT", "/v1/sellers/r8/payouts/early?wait=30", "{'currency':'USD','amount':800}");
+        assertThat(market.call("PUT", "/v1/sellers/r7/payouts/direct", "{'currency':'USD','amount':1}")
                         .path("reason")
                         .asString())
                 .isEqualTo("held");
 
         weather("{\"latency_ms\": {\"p50\": 1000, \"p99\": 1500}}");
-        call("PUT", "/v1/payout-runs/june", "{'currency':'USD','minimum':30}");
-        await("/v1/payout-runs/june", run -> run.at("/pending/count").asInt(0) > 0);
-        var victim = cluster.nodes().getLast().process();
+        market.call("PUT", "/v1/payout-runs/june", "{'currency':'USD','minimum':30}");
+        market.await("/v1/payout-runs/june", run -> run.at("/pending/count").asInt(0) > 0);
+        var victim = market.cluster.nodes().getLast().process();
         victim.kill();
         weather("{\"preset\": \"healthy\"}");
         victim.start();
-        tpay(0, "payout-run", "start", "june", "--currency=usd", "--minimum=30");
+        market.tpay(0, "payout-run", "start", "june", "--currency=usd", "--minimum=30");
 
-        JsonNode run = get("/v1/payout-runs/june");
+        JsonNode run = market.get("/v1/payout-runs/june");
         assertThat(run.path("paid")).hasToString("{\"count\":1998,\"amount\":" + 1998 * 830 + "}");
         assertThat(run.path("held")).hasToString("{\"count\":1,\"amount\":830}");
-        assertThat(get("/v1/accounts/gateway:clearing?currency=USD")
+        assertThat(market.get("/v1/accounts/gateway:clearing?currency=USD")
                         .path("credits")
                         .asLong())
                 .isEqualTo(1998 * 830 + 800);
-        assertThat(get("/v1/sellers/r9/payouts").path("payouts").findValuesAsString("id"))
+        assertThat(market.get("/v1/sellers/r9/payouts").path("payouts").findValuesAsString("id"))
                 .containsExactly("run-june");
-        assertThat(send("PUT", "/v1/payout-runs/june", "{'currency':'USD'}").status())
+        assertThat(market.send("PUT", "/v1/payout-runs/june", "{'currency':'USD'}")
+                        .status())
                 .isEqualTo(409);
-        assertThat(tpay(0, "payout-run", "list", "--json")).contains("\"id\":\"june\",\"status\":\"completed\"");
-        assertThat(tpay(0, "verify")).endsWith("PASS\n");
+        assertThat(market.tpay(0, "payout-run", "list", "--json")).contains("\"id\":\"june\",\"status\":\"completed\"");
+        assertThat(market.tpay(0, "verify")).endsWith("PASS\n");
     }
 
     @Test
     void aScheduledRunWaitsForAHoldOnAll() throws Exception {
         sell("scheduled", "CHF", List.of("k1", "k2", "k3"));
-        call("PUT", "/v1/payout-holds/freeze", "{'reason':'an audit'}");
-        tpay(0, "payout-run", "schedule", "often", "--currency=CHF", "--every-s=1");
-        JsonNode newest =
-                await("/v1/payout-runs?limit=1", page -> page.at("/runs/0").has("schedule"));
+        market.call("PUT", "/v1/payout-holds/freeze", "{'reason':'an audit'}");
+        market.tpay(0, "payout-run", "schedule", "often", "--currency=CHF", "--every-s=1");
+        JsonNode newest = market.await(
+                "/v1/payout-runs?limit=1", page -> page.at("/runs/0").has("schedule"));
         String run = "/v1/payout-runs/" + newest.at("/runs/0/id").asString();
-        call("DELETE", "/v1/payout-schedules/often", "");
-        assertThat(get(run).path("on_hold").asBoolean()).isTrue();
-        assertThat(get("/v1/sellers/k1/balances").at("/balances/0/payable").asLong())
+        market.call("DELETE", "/v1/payout-schedules/often", "");
+        assertThat(market.get(run).path("on_hold").asBoolean()).isTrue();
+        assertThat(market.get("/v1/sellers/k1/balances")
+                        .at("/balances/0/payable")
+                        .asLong())
                 .isEqualTo(830);
 
-        tpay(0, "payout-hold", "release", "freeze", "--all");
-        assertThat(await(run, each -> each.has("finished_at")).at("/paid/count").asInt())
+        market.tpay(0, "payout-hold", "release", "freeze", "--all");
+        assertThat(market.await(run, each -> each.has("finished_at"))
+                        .at("/paid/count")
+                        .asInt())
                 .isEqualTo(3);
     }
 
@@ -125,26 +112,28 @@ class FinanceIT {
         List<Thread> racers = new ArrayList<>();
         for (int i = 0; i < 6; i++) {
             String path = "/v1/tax-remittances/race" + i;
-            racers.add(Thread.startVirtualThread(() -> call("PUT", path, "{'currency':'GBP','amount':300}")));
+            racers.add(Thread.startVirtualThread(() -> market.call("PUT", path, "{'currency':'GBP','amount':300}")));
         }
         for (Thread racer : racers) {
             racer.join();
         }
 
-        assertThat(get("/v1/tax-remittances").findValuesAsString("status"))
+        assertThat(market.get("/v1/tax-remittances").findValuesAsString("status"))
                 .hasSize(6)
                 .filteredOn("posted"::equals)
                 .hasSize(2);
-        assertThat(tpay(1, "ledger", "remit-tax", "over", "--currency=GBP", "--amount=101"))
+        assertThat(market.tpay(1, "ledger", "remit-tax", "over", "--currency=GBP", "--amount=101"))
                 .contains("exceeds_held");
-        tpay(0, "ledger", "remit-tax", "rest", "--currency=GBP", "--amount=100");
-        assertThat(get("/v1/accounts/platform:tax?currency=GBP").path("balance").asLong())
+        market.tpay(0, "ledger", "remit-tax", "rest", "--currency=GBP", "--amount=100");
+        assertThat(market.get("/v1/accounts/platform:tax?currency=GBP")
+                        .path("balance")
+                        .asLong())
                 .isZero();
-        assertThat(get("/v1/accounts/platform:tax_remitted?currency=GBP")
+        assertThat(market.get("/v1/accounts/platform:tax_remitted?currency=GBP")
                         .path("balance")
                         .asLong())
                 .isEqualTo(700);
-        assertThat(get("/v1/accounts/gateway:clearing?currency=GBP")
+        assertThat(market.get("/v1/accounts/gateway:clearing?currency=GBP")
                         .path("credits")
                         .asLong())
                 .isZero();
@@ -153,7 +142,7 @@ class FinanceIT {
     @Test
     void aStatementShowsSalesRefundsAndAdjustments() throws Exception {
         sell("007", "EUR", List.of("shop", "other"));
-        call("PUT", "/v1/checkouts/007/refunds/half?wait=30", "{'seller':'shop','amount':500}");
+        market.call("PUT", "/v1/checkouts/007/refunds/half?wait=30", "{'seller':'shop','amount':500}");
         String[] adjust = {
             "ledger",
             "adjust",
@@ -166,24 +155,24 @@ class FinanceIT {
             "--reason==SUM(A1), \"oops\"",
             "--json"
         };
-        assertThat(tpay(0, adjust)).contains("\"key\" : \"admin\"").isEqualTo(tpay(0, adjust));
+        assertThat(market.tpay(0, adjust)).contains("\"key\" : \"admin\"").isEqualTo(market.tpay(0, adjust));
 
-        assertThat(get("/v1/checkouts/007/entries").findValuesAsString("kind"))
+        assertThat(market.get("/v1/checkouts/007/entries").findValuesAsString("kind"))
                 .containsExactly("sale", "sale", "refund_reserved", "refund_paid");
         String statement = "/v1/sellers/shop/statement?currency=EUR";
-        JsonNode first = get(statement + "&limit=3");
-        JsonNode second = get(statement + "&after=" + first.path("next").asString());
+        JsonNode first = market.get(statement + "&limit=3");
+        JsonNode second = market.get(statement + "&after=" + first.path("next").asString());
         assertThat(first.path("entries").findValuesAsString("payable")).containsExactly("830", "415", "415");
         assertThat(second.path("entries").findValuesAsString("payable")).containsExactly("440");
         LocalDate today = LocalDate.now(ZoneOffset.UTC);
-        assertThat(get(statement + "&from=" + today.plusDays(2))
+        assertThat(market.get(statement + "&from=" + today.plusDays(2))
                         .at("/opening/payable")
                         .asLong())
                 .isEqualTo(440);
-        assertThat(get("/v1/trial-balance?as_of=" + today.minusDays(2)).path("currencies"))
+        assertThat(market.get("/v1/trial-balance?as_of=" + today.minusDays(2)).path("currencies"))
                 .isEmpty();
 
-        List<String> csv = tpay(0, "ledger", "statement", "shop", "--currency=EUR", "--csv")
+        List<String> csv = market.tpay(0, "ledger", "statement", "shop", "--currency=EUR", "--csv")
                 .lines()
                 .toList();
         assertThat(csv).hasSize(7);
@@ -191,8 +180,8 @@ class FinanceIT {
         assertThat(csv.get(2)).contains(",sale,\"'007\",").endsWith(",EUR,1000,100,70,830,830,0");
         assertThat(csv.get(5)).endsWith(",adjustment,,\"fix\",,\"'=SUM(A1), \"\"oops\"\"\",EUR,25,0,0,25,440,0");
         assertThat(csv.get(6)).isEqualTo(",,closing_balance,,,,,EUR,,,,,440,0");
-        Answer page = send("GET", statement + "&format=csv&limit=3", "");
-        String rest = send("GET", statement + "&format=csv&after=" + page.header("next-cursor"), "")
+        Answer page = market.send("GET", statement + "&format=csv&limit=3", "");
+        String rest = market.send("GET", statement + "&format=csv&after=" + page.header("next-cursor"), "")
                 .text();
         assertThat((page.text() + rest).lines()).isEqualTo(csv);
     }
@@ -200,27 +189,27 @@ class FinanceIT {
     @Test
     void savedHeadsProveThatTheJournalOnlyGrew() throws Exception {
         sell("before", "JPY", List.of("v1"));
-        tpay(0, "verify", "--save=heads.json");
+        market.tpay(0, "verify", "--save=heads.json");
         sell("after", "JPY", List.of("v1", "v2"));
-        tpay(0, "verify", "--since=heads.json");
+        market.tpay(0, "verify", "--since=heads.json");
 
-        Path heads = folder.resolve("heads.json");
+        Path heads = market.folder.resolve("heads.json");
         Files.writeString(heads, Files.readString(heads).replaceFirst("[0-9a-f]{64}", "0".repeat(64)));
-        assertThat(tpay(1, "verify", "--since=heads.json")).contains("differs from the earlier head");
+        assertThat(market.tpay(1, "verify", "--since=heads.json")).contains("differs from the earlier head");
     }
 
     @Test
     void anEditOfOneReplicasFileIsFound() throws Exception {
         String adjustment =
                 "{'debit':'platform:fees','credit':'platform:adjustments','currency':'NOK','amount':5,'reason':'honest'}";
-        call("PUT", "/v1/sellers/e/adjustments/a", adjustment);
+        market.call("PUT", "/v1/sellers/e/adjustments/a", adjustment);
         // A verification makes each replica write its newest records out. A follower may need a second one.
         for (int attempt = 0; !edit("honest", "forged"); attempt++) {
             assertThat(attempt).isLessThan(5);
-            tpay(0, "verify");
+            market.tpay(0, "verify");
         }
         try {
-            assertThat(tpay(1, "verify"))
+            assertThat(market.tpay(1, "verify"))
                     .contains(": the replica on n2: ", " differs from the replica on ")
                     .doesNotContain(": the replica on n1: ", ": the replica on n3: ");
         } finally {
@@ -230,7 +219,7 @@ class FinanceIT {
 
     /** Changes the first record of n2 that has this text, and mends its checksum, as a forger would. */
     private boolean edit(String from, String to) throws IOException {
-        try (Stream<Path> files = Files.find(folder.resolve("n2"), 3, (path, _) -> path.endsWith("history"))) {
+        try (Stream<Path> files = Files.find(market.folder.resolve("n2"), 3, (path, _) -> path.endsWith("history"))) {
             for (Path file : files.toList()) {
                 byte[] bytes = Files.readAllBytes(file);
                 Decoder in = new Decoder(bytes, (int) Records.START, bytes.length);
@@ -268,7 +257,7 @@ class FinanceIT {
             PUT | /v1/sellers/s/adjustments/a | {'debit':'platform:fees','credit':'seller:t:payable'} | credit
             """)
     void badInputIsNamed(String method, String target, String body, String field) {
-        Answer answer = send(method, target, body);
+        Answer answer = market.send(method, target, body);
 
         assertThat(answer.status()).isEqualTo(422);
         assertThat(answer.detail()).startsWith(field + ' ');
@@ -276,61 +265,10 @@ class FinanceIT {
 
     /** Each seller earns 830, and 70 is tax. */
     private void sell(String id, String currency, List<String> sellers) {
-        String legs = sellers.stream()
-                .map(seller -> "{'seller':'" + seller + "','amount':1000,'fee':100,'tax':70}")
-                .collect(Collectors.joining(","));
-        String order = "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
-        assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order)
-                        .path("status")
-                        .asString())
-                .isEqualTo("completed");
+        market.sell(id, currency, sellers, 100, 70);
     }
 
     private void weather(String json) throws InterruptedException {
-        new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey()).require("PUT", "/sim/weather", json);
-    }
-
-    private String tpay(int status, String... arguments) throws IOException, InterruptedException {
-        List<String> all = new ArrayList<>(List.of(arguments));
-        all.add("--url=" + cluster.nodeUrls().getFirst());
-        var environment = Map.of(Secrets.ADMIN_KEY_VARIABLE, secrets.adminKey());
-        return Tpay.start(folder, environment, all.toArray(String[]::new)).expectExit(status);
-    }
-
-    private JsonNode await(String target, Predicate<JsonNode> condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-        for (JsonNode answer = get(target); ; answer = get(target)) {
-            if (condition.test(answer)) {
-                return answer;
-            }
-            assertThat(System.nanoTime()).as("still %s", answer).isLessThan(deadlineNanos);
-            Thread.sleep(20);
-        }
-    }
-
-    private JsonNode get(String target) {
-        return call("GET", target, "");
-    }
-
-    private JsonNode call(String method, String target, String body) {
-        Answer answer = send(method, target, body);
-        assertThat(answer.status()).as(answer.text()).isBetween(200, 202);
-        return answer.json();
-    }
-
-    /** Repeats the call through a failover, as a client should. Single quotes stand for double ones. */
-    private Answer send(String method, String target, String body) {
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-        try {
-            while (true) {
-                Answer answer = node.send(method, target, body.replace('\'', '"'));
-                if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
-                    return answer;
-                }
-                Thread.sleep(100);
-            }
-        } catch (InterruptedException interrupted) {
-            throw new AssertionError(interrupted);
-        }
+        market.simulate("PUT", "/sim/weather", json);
     }
 }

@@ -17,7 +17,7 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
 import tools.jackson.databind.JsonNode;
 
-/** A cluster of real processes, with the calls that the tests of reconciliation and events make. Single quotes in a body stand for double ones. */
+/** A cluster of real processes, with the calls that tests of the API make. Single quotes in a body stand for double ones. */
 final class Market implements Closeable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -32,9 +32,13 @@ final class Market implements Closeable {
     }
 
     /** Each seller has a leg of 1000. */
-    void sell(String id, String currency, String... sellers) throws InterruptedException {
-        String legs = Stream.of(sellers)
-                .map(seller -> "{'seller':'" + seller + "','amount':1000}")
+    void sell(String id, String currency, String... sellers) {
+        sell(id, currency, List.of(sellers), 0, 0);
+    }
+
+    void sell(String id, String currency, List<String> sellers, long fee, long tax) {
+        String legs = sellers.stream()
+                .map(seller -> "{'seller':'%s','amount':1000,'fee':%d,'tax':%d}".formatted(seller, fee, tax))
                 .collect(Collectors.joining(","));
         String order = "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
         assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order)
@@ -43,7 +47,7 @@ final class Market implements Closeable {
                 .isEqualTo("completed");
     }
 
-    long balance(String account, String currency) throws InterruptedException {
+    long balance(String account, String currency) {
         return get("/v1/accounts/" + account + "?currency=" + currency)
                 .path("balance")
                 .asLong();
@@ -81,30 +85,34 @@ final class Market implements Closeable {
                 return answer;
             }
             assertThat(System.nanoTime()).as("still %s", answer).isLessThan(deadlineNanos);
-            Thread.sleep(100);
+            Thread.sleep(20);
         }
     }
 
-    JsonNode get(String target) throws InterruptedException {
+    JsonNode get(String target) {
         return call("GET", target, "");
     }
 
-    JsonNode call(String method, String target, String body) throws InterruptedException {
+    JsonNode call(String method, String target, String body) {
         AdminClient.Answer answer = send(method, target, body);
         assertThat(answer.status()).as(answer.text()).isBetween(200, 202);
         return answer.json();
     }
 
     /** Repeats the call through a failover, as a client should. */
-    AdminClient.Answer send(String method, String target, String body) throws InterruptedException {
+    AdminClient.Answer send(String method, String target, String body) {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-        while (true) {
-            AdminClient.Answer answer =
-                    cluster.admin(cluster.nodes().getFirst()).send(method, target, body.replace('\'', '"'));
-            if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
-                return answer;
+        try {
+            while (true) {
+                AdminClient.Answer answer =
+                        cluster.admin(cluster.nodes().getFirst()).send(method, target, body.replace('\'', '"'));
+                if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
+                    return answer;
+                }
+                Thread.sleep(100);
             }
-            Thread.sleep(100);
+        } catch (InterruptedException interrupted) {
+            throw new AssertionError(interrupted);
         }
     }
 

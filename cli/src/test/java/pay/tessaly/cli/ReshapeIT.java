@@ -18,6 +18,7 @@ import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.cli.operate.ClusterReport;
 
 /** What an operator does to a cluster's nodes, under load and with an audit. */
 class ReshapeIT {

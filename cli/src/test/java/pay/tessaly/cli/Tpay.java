@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.UpState;
 
 /** A command run through the launcher, as a user would run it. */
 record Tpay(Process process, Path log) implements AutoCloseable {

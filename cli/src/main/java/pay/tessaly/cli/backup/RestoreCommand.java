@@ -1,0 +1,62 @@
+package pay.tessaly.cli.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.store.Format;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "restore", description = "Check a backup, and make the data folders of a new cluster from it.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "BACKUP", description = "A folder from `tpay backup`.")
+    private Path backup;
+
+    @Option(
+            names = "--into",
+            required = true,
+            paramLabel = "DIR",
+            description = "A new folder. It gets a data folder for each node.")
+    private Path folder;
+
+    @Option(
+            names = "--node",
+            paramLabel = "NAME=HOST:PORT",
+            description = "A node and its advertised address; three or more. Default: the nodes in the backup.")
+    private Map<String, String> nodes = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() throws IOException {
+        try {
+            Restore restore = new Restore(backup);
+            Placement placement = restore.into(folder, nodes);
+            System.out.printf(
+                    "Restored cluster %s as of %s.%n",
+                    placement.clusterName(),
+                    Instant.ofEpochMilli(restore.manifest().takenAtMs()));
+            placement
+                    .members()
+                    .forEach(node -> System.out.printf(
+                            "  --name %s --data %s --advertise %s%n",
+                            node.name(), folder.resolve(node.name()), node.address()));
+        } catch (IllegalArgumentException
+                | CorruptException
+                | Format.UnknownVersionException
+                | UncheckedIOException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+        System.out.println("""
+                Stop every old node for good. Then start each node on its folder; don't run init.
+                Keys and payout holds are as they were at the backup, so repeat any later revocation or hold.
+                Payouts and refunds start paused. Run `tpay recover` when the nodes are up.""");
+        return 0;
+    }
+}

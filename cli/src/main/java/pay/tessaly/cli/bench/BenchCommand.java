@@ -1,0 +1,84 @@
+package pay.tessaly.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.cli.local.ShardOptions;
+import pay.tessaly.load.workload.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "bench",
+        description = "Play a workload, node faults included, on a fresh local cluster; audit it and measure its cost.",
+        footer = {
+            "",
+            "Exits 0 only if the audit is clean and every limit holds.",
+            "TPAY_NODE_JAVA_OPTS gives JVM options to the nodes alone; {name} in it becomes each node's name."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The workload file.")
+    private Path file;
+
+    @Option(names = "--base", required = true, paramLabel = "RATE", description = "Checkouts a second at a rate of 1.")
+    private double base;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private int nodes = Shape.SMALLEST.nodes();
+
+    @Mixin
+    private ShardOptions shards;
+
+    @Mixin
+    private CpuOptions cpus;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
+    private @Nullable Long seed;
+
+    @Option(names = "--json", paramLabel = "OUT", description = "Also write the report to this file.")
+    private @Nullable Path json;
+
+    @Option(
+            names = "--keep",
+            paramLabel = "DIR",
+            description =
+                    "Keep data and logs in this new folder. Otherwise they go under TMPDIR or /var/tmp, and are deleted.")
+    private @Nullable Path keep;
+
+    @Option(names = "--tls", description = "Use TLS on every connection: clients, nodes and the gateway.")
+    private boolean tls;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Workload workload =
+                seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+        Bench bench = new Bench(workload, base, shards.shape(nodes), cpus.pinTools(), keep, tls);
+        if (json != null) {
+            prepare(json);
+        }
+        Bench.Result result = bench.run();
+        result.print();
+        if (json != null) {
+            Files.writeString(json, result.toJson().toPrettyString() + "\n");
+        }
+        return result.report().verdict().exitCode();
+    }
+
+    /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */
+    private void prepare(Path report) throws IOException {
+        if (Files.exists(report) && Files.isSameFile(report, file)) {
+            throw new CommandFailure("--json would overwrite the workload file");
+        }
+        try {
+            Files.writeString(report, "");
+        } catch (IOException e) {
+            throw new CommandFailure("--json must name a writable file in a folder that exists, not " + report, e);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package pay.tessaly.cli.finance;
+
+import static pay.tessaly.cli.remote.Output.OUT;
+import static pay.tessaly.cli.remote.Remote.fields;
+import static pay.tessaly.client.Paths.path;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.remote.Money;
+import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.client.Reply;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "ledger", description = "Statements, the trial balance, adjustments and tax remittances.")
+public final class LedgerCommands extends RemoteCommand {
+    private static final String SELLER = "The seller's id.";
+    private static final String ID = "An id that you choose.";
+
+    @Command(description = "A seller's entries with running balances. With --json, a line for each page.")
+    void statement(
+            @Parameters(paramLabel = "SELLER", description = SELLER) String seller,
+            @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
+                    String currency,
+            @Option(names = "--from", paramLabel = "DATE", description = "The first UTC day, or a time.") @Nullable
+                    String from,
+            @Option(names = "--to", paramLabel = "DATE", description = "The last UTC day, or a time to stop before.")
+                    @Nullable
+                    String to,
+            @Option(names = "--csv", description = "Print one CSV file instead.") boolean csv)
+            throws InterruptedException {
+        remote().pages(
+                        path("/v1/sellers/{}/statement", seller),
+                        fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json"),
+                        csv ? page -> OUT.print(page.text()) : this::printStatement);
+    }
+
+    private void printStatement(Reply reply) {
+        if (output.isJson()) {
+            OUT.println(reply.text());
+            return;
+        }
+        JsonNode page = reply.json();
+        output.list(
+                page.path("entries"),
+                "posted_at",
+                "kind",
+                "checkout",
+                "refund",
+                "payout",
+                "payable_change",
+                "balance/payable",
+                "balance/in_transit");
+        if (page.path("next").asString("").isEmpty()) {
+            OUT.printf(
+                    "Payable opened at %s and closed at %s.%n",
+                    page.at("/opening/payable"), page.at("/closing/payable"));
+        }
+    }
+
+    @Command(name = "trial-balance", description = "Debits and credits for each class of account.")
+    void trialBalance(
+            @Option(names = "--as-of", paramLabel = "DATE", description = "As of this past UTC day's end.") @Nullable
+                    String asOf)
+            throws InterruptedException {
+        JsonNode answer = remote().get("/v1/trial-balance", fields("as_of", asOf));
+        if (output.isJson()) {
+            output.object(answer);
+        } else if (answer.path("currencies").isEmpty()) {
+            OUT.println("Nothing is posted.");
+        } else {
+            answer.path("currencies").forEach(currency -> {
+                output.object(currency);
+                OUT.println();
+            });
+        }
+    }
+
+    @Command(description = "Post a correcting entry. Repeating it with the same id posts nothing more.")
+    void adjust(
+            @Parameters(paramLabel = "SELLER", description = SELLER) String seller,
+            @Parameters(paramLabel = "ID", description = ID) String id,
+            @Option(names = "--debit", required = true, paramLabel = "ACCOUNT", description = "Such as platform:fees.")
+                    String debit,
+            @Option(
+                            names = "--credit",
+                            required = true,
+                            paramLabel = "ACCOUNT",
+                            description = "Such as seller:s-1:payable.")
+                    String credit,
+            @Mixin Money money,
+            @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Kept in the entry.")
+                    String reason)
+            throws InterruptedException {
+        Map<String, Object> body = fields("debit", debit, "credit", credit, "reason", reason);
+        body.putAll(money.fields());
+        output.object(remote().put(path("/v1/sellers/{}/adjustments/{}", seller, id), body));
+    }
+
+    @Command(name = "remit-tax", description = "Release held tax. Exits 1 if less is held.")
+    int remitTax(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Money money)
+            throws InterruptedException {
+        JsonNode remittance = remote().put(path("/v1/tax-remittances/{}", id), money.fields());
+        output.object(remittance);
+        return remittance.path("status").asString().equals("posted") ? 0 : 1;
+    }
+
+    @Command(description = "The tax remittances, newest first.")
+    void remittances() throws InterruptedException {
+        printAll("/v1/tax-remittances", "remittances");
+    }
+}

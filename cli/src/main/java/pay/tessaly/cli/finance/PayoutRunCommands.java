@@ -1,0 +1,105 @@
+package pay.tessaly.cli.finance;
+
+import static pay.tessaly.cli.remote.Remote.fields;
+import static pay.tessaly.client.Paths.path;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.remote.Remote;
+import pay.tessaly.cli.remote.RemoteCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "payout-run", description = "Pay every seller at once, now or on a schedule.")
+public final class PayoutRunCommands extends RemoteCommand {
+    private static final String RUN = "/v1/payout-runs/{}";
+    private static final String SCHEDULE = "/v1/payout-schedules/{}";
+    private static final int POLLS_PER_REPORT = 8;
+
+    /** Whom a run pays. */
+    static final class Terms {
+        @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
+        private String currency;
+
+        @Option(
+                names = "--minimum",
+                paramLabel = "MINOR_UNITS",
+                description = "Pay only balances above this. Default: 0.")
+        private long minimum;
+    }
+
+    @Command(description = "Start a run, follow it, and print its summary. The run goes on if this command is stopped.")
+    int start(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id, @Mixin Terms terms)
+            throws InterruptedException {
+        Remote node = remote();
+        JsonNode run = node.put(path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum));
+        for (int polls = 1; !run.has("finished_at"); polls++) {
+            Thread.sleep(Remote.POLL);
+            run = node.get(path(RUN, id));
+            if (polls % POLLS_PER_REPORT == 0) {
+                System.err.printf(
+                        "%s of %s accounts examined, %s paid, %s pending%s%n",
+                        run.path("examined"),
+                        run.path("accounts"),
+                        run.at("/paid/count"),
+                        run.at("/pending/count"),
+                        run.path("on_hold").asBoolean(false) ? "; waiting, since all payouts are held" : "");
+            }
+        }
+        output.object(run);
+        return run.path("status").asString().equals("completed") ? 0 : 1;
+    }
+
+    @Command(description = "A run's progress or summary.")
+    void show(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
+        output.object(remote().get(path(RUN, id)));
+    }
+
+    @Command(description = "All runs, newest first.")
+    void list() throws InterruptedException {
+        printAll("/v1/payout-runs", "runs", "created_at", "id", "status", "currency", "paid/count", "paid/amount");
+    }
+
+    @Command(description = "Start no more of a run's payouts. Those that are pending finish.")
+    void cancel(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
+        output.object(remote().call("POST", path(RUN + "/cancel", id)));
+    }
+
+    @Command(description = "Start a run at fixed intervals.")
+    void schedule(
+            @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id,
+            @Mixin Terms terms,
+            @Option(names = "--every-s", required = true, paramLabel = "SECONDS", description = "86400 is daily.")
+                    long everyS,
+            @Option(names = "--first-at", paramLabel = "TIME", description = "Default: one interval from now.")
+                    @Nullable
+                    String firstAt)
+            throws InterruptedException {
+        output.object(remote().put(
+                        path(SCHEDULE, id),
+                        fields(
+                                "currency",
+                                terms.currency,
+                                "minimum",
+                                terms.minimum,
+                                "every_s",
+                                everyS,
+                                "first_at",
+                                firstAt)));
+    }
+
+    @Command(description = "The active schedules.")
+    void schedules() throws InterruptedException {
+        printAll("/v1/payout-schedules", "schedules");
+    }
+
+    @Command(description = "Stop a schedule, for good.")
+    void unschedule(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id)
+            throws InterruptedException {
+        output.object(remote().call("DELETE", path(SCHEDULE, id)));
+    }
+}

@@ -1,0 +1,188 @@
+package pay.tessaly.cli.finance;
+
+import static pay.tessaly.cli.remote.Output.OUT;
+import static pay.tessaly.cli.remote.Remote.fields;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.remote.Remote;
+import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.cli.settlement.FileCheck;
+import pay.tessaly.cli.settlement.SettlementFile;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "reconcile",
+        description = {
+            "Print the gateway's and the ledger's totals, and the open breaks. Exits 0 only if the totals match and no break is open.",
+            "With a settlement file, also compare that with the journal."
+        })
+public final class ReconcileCommand extends RemoteCommand implements Callable<Integer> {
+    private static final int MAX_BREAKS_SHOWN = 100;
+    private static final int JOURNAL_PAGE_ENTRIES = 10_000;
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "FILE",
+            description = "A settlement CSV, with the columns id, type, currency and amount.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            converter = Time.class,
+            description = "The file needn't have what was posted before this UTC date or time.")
+    private Instant from = Instant.MIN;
+
+    @Option(
+            names = "--before",
+            paramLabel = "TIME",
+            converter = Time.class,
+            description = "Nor what was posted on this date, at this time, or later.")
+    private Instant before = Instant.MAX;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "How long to wait for reconciliation to reach the present. Default: ${DEFAULT-VALUE}.")
+    private int waitSeconds = 60;
+
+    static final class Time implements CommandLine.ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            try {
+                return text.contains("T")
+                        ? Instant.parse(text)
+                        : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+            } catch (DateTimeParseException _) {
+                throw new CommandLine.TypeConversionException("write it as 2027-01-31 or 2027-01-31T18:00:00Z");
+            }
+        }
+    }
+
+    @Override
+    public Integer call() throws InterruptedException, IOException {
+        FileCheck check = new FileCheck();
+        if (file != null) {
+            SettlementFile.read(file, check::addRow);
+        }
+        ObjectNode report = awaitPresent();
+        report.set(
+                "breaks",
+                remote().get("/v1/reconciliation/breaks", fields("limit", MAX_BREAKS_SHOWN))
+                        .path("breaks"));
+        if (file != null) {
+            report.set("file", compare(check));
+        }
+        boolean clean = report.path("current").asBoolean()
+                && report.path("totals_match").asBoolean()
+                && report.path("open_breaks").asLong() == 0
+                && report.path("breaks").isEmpty()
+                && report.at("/file/differences").isEmpty();
+        if (output.isJson()) {
+            output.object(report.put("reconciled", clean));
+        } else {
+            print(report);
+            OUT.println(clean ? "Reconciled." : "NOT reconciled.");
+        }
+        return clean ? 0 : 1;
+    }
+
+    /** Waits until all that happened before the command began has been looked at. */
+    private ObjectNode awaitPresent() throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (true) {
+            long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+            ObjectNode status = remote().get("/v1/reconciliation").asObject();
+            boolean current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs;
+            if (current || elapsedMs >= waitSeconds * 1000L) {
+                return status.put("current", current);
+            }
+            Thread.sleep(Remote.POLL);
+        }
+    }
+
+    private JsonNode compare(FileCheck check) throws InterruptedException {
+        String next = remote().follow(
+                        "/v1/journal",
+                        "",
+                        JOURNAL_PAGE_ENTRIES,
+                        "entries",
+                        entry -> check.addEntry(entry, from, before));
+        for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
+            if (Set.of("pending", "authorized", "compensating").contains(statusOf(saga.getValue()))) {
+                check.excuse(saga.getKey());
+            }
+        }
+        // A saga that ended after its shard was read has its entries there by now.
+        remote().follow(
+                        "/v1/journal",
+                        next,
+                        JOURNAL_PAGE_ENTRIES,
+                        "entries",
+                        entry -> check.addEntry(entry, Instant.MAX, Instant.MAX));
+        return JsonMapper.shared()
+                .valueToTree(fields(
+                        "currencies",
+                        check.totals(),
+                        "in_flight",
+                        check.inFlight(),
+                        "differences",
+                        check.differences()));
+    }
+
+    private String statusOf(String saga) throws InterruptedException {
+        return remote().find(saga).path("status").asString("");
+    }
+
+    private void print(JsonNode report) {
+        if (!report.path("currencies").isEmpty()) {
+            output.list(report.path("currencies"));
+        }
+        OUT.printf(
+                "The totals %s. Operations matched: %s. In flight: %s. Open breaks: %s.%n",
+                report.path("totals_match").asBoolean() ? "match" : "DIFFER",
+                report.path("matched"),
+                report.path("in_flight"),
+                report.path("open_breaks"));
+        if (!report.path("current").asBoolean()) {
+            OUT.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");
+            report.path("feeds")
+                    .findValuesAsString("problem")
+                    .forEach(problem -> OUT.println("The last read of a settlement feed failed: " + problem));
+        }
+        if (!report.path("breaks").isEmpty()) {
+            OUT.println();
+            output.list(report.path("breaks"), BreaksCommand.COLUMNS);
+        }
+        if (report.path("open_breaks").asLong() > MAX_BREAKS_SHOWN) {
+            OUT.println("`tpay breaks list` shows the rest.");
+        }
+        JsonNode compared = report.path("file");
+        if (!compared.isMissingNode()) {
+            OUT.println();
+            output.list(compared.path("currencies"), "currency", "file", "ledger");
+            OUT.printf(
+                    "Differences with the file: %d. Its operations in flight: %s.%n",
+                    compared.path("differences").size(), compared.path("in_flight"));
+            if (!compared.path("differences").isEmpty()) {
+                output.list(compared.path("differences"), "cause", "operation", "line", "file", "ledger");
+            }
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The finance team's commands. */
+@NullMarked
+package pay.tessaly.cli.finance;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,109 @@
+package pay.tessaly.cli.operate;
+
+import java.io.PrintStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import pay.tessaly.cli.remote.Table;
+import tools.jackson.databind.JsonNode;
+
+/** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
+public record ClusterReport(JsonNode json) {
+    private static final int MAX_SHARDS_SHOWN = 8;
+
+    public Stream<JsonNode> nodes() {
+        return json.path("nodes").valueStream();
+    }
+
+    public Stream<JsonNode> shards() {
+        return json.path("shards").valueStream();
+    }
+
+    /** The shards of which this node still has a copy that the cluster counts on. */
+    public Stream<JsonNode> shardsAt(String node) {
+        return shards().filter(shard -> texts(shard.path("replicas")).contains(node)
+                || node.equals(shard.path("move").path("from").asString("")));
+    }
+
+    /** Whether every shard has a leader and three current replicas. */
+    public boolean isHealthy() {
+        return shards().allMatch(ClusterReport::isWhole);
+    }
+
+    /** Whether it is healthy, and no replica or leader is on its way to another node. */
+    public boolean isSettled() {
+        return isHealthy()
+                && shards().allMatch(shard ->
+                        !shard.has("move") && shard.path("leader").equals(shard.path("preferred_leader")));
+    }
+
+    private static boolean isWhole(JsonNode shard) {
+        return shard.has("leader")
+                && texts(shard.path("replica_states")).stream().allMatch("current"::equals);
+    }
+
+    public void print(PrintStream out) {
+        Map<String, Long> replicas = count(shards().flatMap(shard -> texts(shard.path("replicas")).stream()));
+        Map<String, Long> leaders =
+                count(shards().map(shard -> shard.path("leader").asString("")));
+        Table rows = new Table("NODE", "ADDRESS", "ZONE", "ROLES", "CORES", "STATE", "REPLICAS", "LEADERS");
+        nodes().forEach(node -> {
+            String name = node.path("name").asString();
+            rows.add(List.of(
+                    name,
+                    node.path("address").asString(),
+                    node.path("zone").asString(),
+                    String.join(",", texts(node.path("roles"))),
+                    node.path("cores").asString(),
+                    node.path("state").asString() + (node.path("alive").asBoolean() ? "" : ", down"),
+                    replicas.getOrDefault(name, 0L).toString(),
+                    leaders.getOrDefault(name, 0L).toString()));
+        });
+        rows.print(out);
+        List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
+                .sorted(Comparator.comparing(shard -> shard.has("leader")))
+                .toList();
+        notable.stream().limit(MAX_SHARDS_SHOWN).forEach(shard -> out.println(describe(shard)));
+        if (notable.size() > MAX_SHARDS_SHOWN) {
+            out.println("And " + (notable.size() - MAX_SHARDS_SHOWN) + " more, which --json lists.");
+        }
+        out.printf(
+                "Cluster %s has %d nodes and %d shards: %d without a leader, %d short of a replica, %d moving.%n",
+                json.path("cluster").asString(),
+                nodes().count(),
+                shards().count(),
+                leaders.getOrDefault("", 0L),
+                shards().filter(shard -> shard.has("leader") && !isWhole(shard)).count(),
+                shards().filter(shard -> shard.has("move")).count());
+    }
+
+    public static String describe(JsonNode shard) {
+        List<String> nodes = texts(shard.path("replicas"));
+        List<String> states = texts(shard.path("replica_states"));
+        JsonNode move = shard.path("move");
+        return "Shard %s (%s): %s%s%s"
+                .formatted(
+                        shard.path("id").asString(),
+                        shard.path("kind").asString(),
+                        IntStream.range(0, nodes.size())
+                                .mapToObj(slot -> nodes.get(slot) + " " + states.get(slot))
+                                .collect(Collectors.joining(", ")),
+                        shard.has("leader") ? "" : "; no leader",
+                        move.isObject()
+                                ? "; moving from " + move.path("from").asString() + " to "
+                                        + move.path("to").asString()
+                                : "");
+    }
+
+    private static Map<String, Long> count(Stream<String> names) {
+        return names.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    public static List<String> texts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asString).toList();
+    }
+}

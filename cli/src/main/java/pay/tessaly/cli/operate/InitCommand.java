@@ -1,0 +1,40 @@
+package pay.tessaly.cli.operate;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Founding;
+import pay.tessaly.cli.local.ShardOptions;
+import pay.tessaly.cli.remote.NodeAccess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", description = "Found a cluster on nodes that have joined each other.")
+public final class InitCommand implements Callable<Integer> {
+    @Mixin
+    private NodeAccess access;
+
+    @Option(names = "--nodes", required = true, paramLabel = "N", description = "How many nodes to wait for.")
+    private int nodes;
+
+    @Mixin
+    private ShardOptions shards;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds = 600;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        AdminClient node = access.client();
+        Founding founding = new Founding(Duration.ofSeconds(timeoutSeconds), () -> {}, System.out::println);
+        Founding.Outcome outcome = founding.init(node, shards.shape(nodes));
+        System.out.println(
+                outcome.created()
+                        ? "Founded cluster " + outcome.cluster() + "."
+                        : "Cluster " + outcome.cluster() + " exists already; nothing was changed.");
+        founding.awaitReady(node);
+        System.out.println("Every shard is serving.");
+        return 0;
+    }
+}

@@ -1,0 +1,38 @@
+package pay.tessaly.cli.operate;
+
+import static pay.tessaly.cli.remote.Remote.fields;
+import static pay.tessaly.client.Paths.path;
+
+import pay.tessaly.cli.remote.RemoteCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "keys", description = "Make, list and revoke API keys.")
+public final class KeysCommand extends RemoteCommand {
+    @Command(description = "Make a key and print it. It can't be shown again.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "Who holds it. A name is never used twice.") String name,
+            @Option(
+                            names = "--scope",
+                            required = true,
+                            paramLabel = "SCOPE",
+                            description = "checkout, finance, read-only or admin.")
+                    String scope)
+            throws InterruptedException {
+        JsonNode answer = remote().call("POST", "/v1/keys", fields("name", name, "scope", scope));
+        output.say(answer, answer.path("key").asString());
+    }
+
+    @Command(description = "List the keys' names and scopes.")
+    void list() throws InterruptedException {
+        output.list(remote().get("/v1/keys").path("keys"), "name", "scope", "revoked", "created_at");
+    }
+
+    @Command(description = "Revoke a key, for good.")
+    void revoke(@Parameters(paramLabel = "NAME", description = "The key's name.") String name)
+            throws InterruptedException {
+        output.say(remote().call("DELETE", path("/v1/keys/{}", name)), "Revoked " + name + ".");
+    }
+}

@@ -1,0 +1,182 @@
+package pay.tessaly.cli.payments;
+
+import static pay.tessaly.cli.remote.Remote.fields;
+import static pay.tessaly.cli.remote.Remote.json;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import pay.tessaly.cli.remote.Money;
+import pay.tessaly.client.Order;
+import pay.tessaly.client.Paths;
+import pay.tessaly.client.Wait;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(name = "checkout", description = "Take a payment, refund it, or find why it is stuck.")
+public final class CheckoutCommands extends PaymentCommand {
+    private static final String ID = "The checkout's id.";
+
+    static final class LegParser implements ITypeConverter<Order.Leg> {
+        private static final Pattern LEG =
+                Pattern.compile("([^:]+):([0-9]{1,18})(?::([0-9]{1,18})(?::([0-9]{1,18}))?)?");
+
+        @Override
+        public Order.Leg convert(String text) {
+            Matcher parts = LEG.matcher(text);
+            if (!parts.matches()) {
+                throw new TypeConversionException(
+                        "expected a seller and whole minor units, such as s-17:2599:260:193, but found '" + text + "'");
+            }
+            return new Order.Leg(parts.group(1), number(parts, 2), number(parts, 3), number(parts, 4));
+        }
+
+        private static long number(Matcher parts, int group) {
+            return parts.group(group) == null ? 0 : Long.parseLong(parts.group(group));
+        }
+    }
+
+    /** What is bought. */
+    static final class Cart {
+        @Option(names = "--shopper", required = true, paramLabel = "ID", description = "Who pays.")
+        private String shopper;
+
+        @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
+        private String currency;
+
+        @Option(
+                names = "--token",
+                required = true,
+                paramLabel = "TOKEN",
+                description = "The gateway's token for the card. The simulated gateway takes any.")
+        private String token;
+
+        @Option(
+                names = "--leg",
+                required = true,
+                converter = LegParser.class,
+                paramLabel = "SELLER:AMOUNT[:FEE[:TAX]]",
+                description = "One for each seller, in minor units. The amount includes the tax.")
+        private List<Order.Leg> legs;
+
+        @Option(names = "--manual", description = "Only authorize, until `checkout capture`.")
+        private boolean manual;
+
+        @Option(
+                names = "--timeout",
+                paramLabel = "SECONDS",
+                description = "Undo it if it isn't captured by then. Default: " + Order.DEFAULT_TIMEOUT_S + ".")
+        private long timeoutS = Order.DEFAULT_TIMEOUT_S;
+
+        Order order() {
+            Order order = new Order(shopper, currency, token, legs).withTimeout(Duration.ofSeconds(timeoutS));
+            return manual ? order.withManualCapture() : order;
+        }
+    }
+
+    @Command(
+            description = "Charge a shopper for one or more sellers.",
+            footer = {
+                "",
+                "Example: tpay checkout create order-1 --shopper u-1 --currency USD \\",
+                "           --token tok_visa --leg s-17:2599:260:193 --leg s-88:1000"
+            })
+    void create(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Cart cart, @Mixin Patience patience)
+            throws InterruptedException {
+        String path = Paths.checkout(id);
+        String order = cart.order().toJson();
+        if (cart.manual) {
+            Wait wait = Wait.untilAuthorized(patience.afterWrite().limit());
+            expect(remote().callAndWait("PUT", path, "", order, wait), "authorized", "completed");
+        } else {
+            expect(remote().callAndWait("PUT", path, "", order, patience.afterWrite()), "completed");
+        }
+    }
+
+    @Command(description = "Show a checkout and its legs.")
+    void get(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+            throws InterruptedException {
+        read(Paths.checkout(id), patience);
+    }
+
+    @Command(description = "Take the money that a --manual checkout holds.")
+    void capture(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+            throws InterruptedException {
+        expect(remote().callAndWait("POST", Paths.checkout(id), "/capture", "", patience.afterWrite()), "completed");
+    }
+
+    @Command(description = "Undo a checkout that hasn't completed.")
+    void cancel(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+            throws InterruptedException {
+        expect(remote().callAndWait("POST", Paths.checkout(id), "/cancel", "", patience.afterWrite()), "compensated");
+    }
+
+    @Command(
+            description = "Give back all or part of one seller's leg.",
+            footer = {"", "Example: tpay checkout refund order-1 refund-1 --seller s-17 --amount 1300"})
+    void refund(
+            @Parameters(paramLabel = "CHECKOUT", description = ID) String checkout,
+            @Parameters(paramLabel = "ID", description = "An id for this refund.") String id,
+            @Option(names = "--seller", required = true, paramLabel = "ID", description = "Whose leg.") String seller,
+            @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = Money.MINOR_UNITS)
+                    long amount,
+            @Mixin Patience patience)
+            throws InterruptedException {
+        String body = json(fields("seller", seller, "amount", amount));
+        expect(remote().callAndWait("PUT", Paths.refund(checkout, id), "", body, patience.afterWrite()), "succeeded");
+    }
+
+    @Command(name = "get-refund", description = "Show a refund.")
+    void getRefund(
+            @Parameters(paramLabel = "CHECKOUT", description = ID) String checkout,
+            @Parameters(paramLabel = "ID", description = "The refund's id.") String id,
+            @Mixin Patience patience)
+            throws InterruptedException {
+        read(Paths.refund(checkout, id), patience);
+    }
+
+    @Command(description = "List the checkouts that have waited longest, and why.")
+    void stuck(
+            @Option(
+                            names = "--for",
+                            defaultValue = "10",
+                            paramLabel = "SECONDS",
+                            description = "The least wait. Default: ${DEFAULT-VALUE}.")
+                    int forS,
+            @Option(
+                            names = "--limit",
+                            defaultValue = "20",
+                            paramLabel = "N",
+                            description = "How many to show. Default: ${DEFAULT-VALUE}.")
+                    int limit)
+            throws InterruptedException {
+        new Timeline(output).printStuck(remote().get("/v1/stuck-checkouts", fields("for_s", forS, "limit", limit)));
+    }
+
+    @Command(description = "Show a checkout's gateway calls, and what it is waiting for.")
+    void timeline(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        new Timeline(output).printOne(remote().get(Paths.checkout(id) + "/timeline"));
+    }
+
+    @Command(description = "Retry a checkout's open calls now. They keep their keys, so it is safe.")
+    void redrive(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        new Timeline(output).printOne(remote().call("POST", Paths.checkout(id) + "/redrive"));
+    }
+
+    @Command(description = "A checkout's ledger entries, with those of its refunds.")
+    void entries(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        output.list(
+                remote().get(Paths.checkout(id) + "/entries").path("entries"),
+                "posted_at",
+                "id",
+                "kind",
+                "seller",
+                "refund",
+                "gateway_operation");
+    }
+}

@@ -1,0 +1,68 @@
+package pay.tessaly.cli.payments;
+
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.client.Wait;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** What the commands for checkouts, refunds and payouts share. */
+@Command(
+        footer = {
+            "",
+            "Amounts are whole minor units: 1250 is 12.50 USD. You choose each ID, and a",
+            "repeat with the same ID never moves money again.",
+            "Exit status: 0 done; 1 refused or declined; 2 bad usage; 3 not settled yet, so",
+            "run the same command again."
+        })
+abstract class PaymentCommand extends RemoteCommand {
+    /** How long a command waits. */
+    static final class Patience {
+        private static final int WRITE_WAIT_S = 30;
+
+        @Option(
+                names = "--wait",
+                paramLabel = "SECONDS",
+                description = "How long to wait for a final status. Default: " + WRITE_WAIT_S + ", or 0 for a read.")
+        private @Nullable Integer seconds;
+
+        Wait afterWrite() {
+            return orElse(WRITE_WAIT_S);
+        }
+
+        Wait forRead() {
+            return orElse(0);
+        }
+
+        private Wait orElse(int usual) {
+            if (seconds != null && seconds < 0) {
+                throw new CommandFailure("--wait can't be negative");
+            }
+            return Wait.untilFinal(Duration.ofSeconds(seconds == null ? usual : seconds));
+        }
+    }
+
+    final void read(String path, Patience patience) throws InterruptedException {
+        output.object(remote().callAndWait("GET", path, "", "", patience.forRead()));
+    }
+
+    /** Prints the answer, and fails unless its status is one of those that were asked for. */
+    final void expect(JsonNode answer, String... wanted) {
+        output.object(answer);
+        String status = answer.path("status").asString("");
+        if (Set.of(wanted).contains(status)) {
+            return;
+        }
+        String id = answer.path("id").asString("");
+        if (!Wait.NONE.isOverAt(status)) {
+            throw CommandFailure.unsettled(
+                    id + " is saved, and still " + status + ". Run the same command to wait more");
+        }
+        throw new CommandFailure(id + " ended as " + status
+                + (answer.has("reason") ? ": " + answer.path("reason").asString() : ""));
+    }
+}

@@ -1,0 +1,84 @@
+package pay.tessaly.cli.remote;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.cli.local.UpState;
+import pay.tessaly.client.Connection;
+import pay.tessaly.client.Retries;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** How every command finds a running cluster and its key. The key is never a flag, which other users could read. */
+public final class NodeAccess {
+    public static final String URL_VARIABLE = "TPAY_URL";
+    public static final String KEY_VARIABLE = "TPAY_KEY";
+
+    /** Enough for a shard, or the directory, to elect a leader. */
+    private static final Retries RETRIES =
+            Retries.DEFAULT.withDeadline(Duration.ofSeconds(20)).quickWhenUnreachable();
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL[,URL]",
+            scope = ScopeType.INHERIT,
+            description = "Any nodes. Default: TPAY_URL, or the cluster that `tpay up` runs in this folder. "
+                    + "The key comes from TPAY_KEY or TPAY_ADMIN_KEY, and a private authority from TPAY_CA.")
+    private @Nullable String urls;
+
+    private record Destination(List<URI> urls, String key) {}
+
+    public Remote connect() {
+        try {
+            Destination destination = destination();
+            return new Remote(new Connection(destination.urls(), destination.key(), RETRIES));
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** For a command that is about the one node that it calls, or that paces its own attempts. */
+    public AdminClient client() {
+        Destination destination = destination();
+        return new AdminClient(destination.urls().getFirst(), destination.key());
+    }
+
+    /** The key that {@code up} saved goes only to the addresses that it saved. */
+    private Destination destination() {
+        Optional<String> named = Optional.ofNullable(urls).or(() -> variable(URL_VARIABLE));
+        Optional<String> key = variable(KEY_VARIABLE, Secrets.ADMIN_KEY_VARIABLE);
+        if (named.isPresent()) {
+            return new Destination(
+                    Arrays.stream(named.get().split(",", -1))
+                            .map(NodeAccess::parse)
+                            .toList(),
+                    key.orElseThrow(() -> new CommandFailure("set TPAY_KEY (or TPAY_ADMIN_KEY) to an API key")));
+        }
+        UpState up = UpState.find(UpState.USUAL_FOLDER)
+                .orElseThrow(() -> new CommandFailure(
+                        "no cluster is named. Give --url or set TPAY_URL, or start one here with `tpay up`"));
+        return new Destination(up.ports().nodeUrls(), key.orElse(up.secrets().adminKey()));
+    }
+
+    private static URI parse(String url) {
+        try {
+            return URI.create(url);
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'", e);
+        }
+    }
+
+    private static Optional<String> variable(String... names) {
+        return Stream.of(names)
+                .map(name -> System.getenv().getOrDefault(name, "").strip())
+                .filter(value -> !value.isEmpty())
+                .findFirst();
+    }
+}
