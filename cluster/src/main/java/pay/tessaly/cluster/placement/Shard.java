@@ -67,7 +67,10 @@ public record Shard(
         return new Shard(id, kind, index, List.copyOf(next), preferred, move);
     }
 
-    public int slotOf(String node) {
+    /** A number for the slot and its epoch, above 0. */
+public int seatNumber(int slot) { return seats.get(slot).epoch * SLOTS + slot; }
+
+public int slotOf(String node) {
         int slot = SLOTS - 1;
         while (slot > NO_SLOT && !seats.get(slot).node.equals(node)) {
             slot--;

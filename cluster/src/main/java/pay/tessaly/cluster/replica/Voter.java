@@ -60,7 +60,7 @@ final class Voter implements Consensus.Owner {
         this.shardId = shard.id();
         this.slot = slot;
         epoch = shard.seats().get(slot).epoch();
-        rule = new RestartRule(log, lane.loop().random().nextLong(), epoch * Shard.SLOTS + slot);
+        rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
     }
 
     /** Takes the seat over from its last host. It must come before {@link #resume}. */

@@ -8,8 +8,13 @@ import pay.tessaly.cluster.host.Disk;
 /**
  * A shard's history and image, in a folder that no node is using. A node that starts on such a folder takes them as a
  * replica whose log has one entry, which is applied.
+ *
+ * @param seat the number of the seat that the files are a whole copy for, or 0 in a backup
  */
-public record ShardFiles(Disk disk, int shard) {
+public record ShardFiles(Disk disk, int shard, int seat) {
+public ShardFiles(Disk disk, int shard) { this(disk, shard, 0); }
+
+
     /** Where a history's first record is. */
     public static final long START = HistoryFile.START;
 
@@ -37,7 +42,7 @@ public record ShardFiles(Disk disk, int shard) {
             file.close();
         }
         LogState log = new LogState();
-        log.term = 1;
+        log.term = 1; log.filledSeat = seat;
         log.applied = new LogPosition(1, 1);
         Encoder bytes = new Encoder();
         new Checkpoint(0, historyEnd, log, image).write(bytes);
@@ -45,7 +50,7 @@ public record ShardFiles(Disk disk, int shard) {
     }
 
     /** @throws CorruptException if anything is missing or damaged */
-    public void copyTo(Disk target) {
+    public void copyTo(ShardFiles target) {
         Decoder saved = Format.CHECKPOINT.read(disk, Storage.checkpointOf(shard));
         if (saved == null) {
             throw new CorruptException(Storage.checkpointOf(shard) + " is missing or damaged");
@@ -56,7 +61,7 @@ public record ShardFiles(Disk disk, int shard) {
             if (!Format.HISTORY.readHeader(new Decoder(file.read(0, (int) START)), history())) {
                 throw damaged(0);
             }
-            new ShardFiles(target, shard)
+            target
                     .write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();

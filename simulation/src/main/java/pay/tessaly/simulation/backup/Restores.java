@@ -152,7 +152,7 @@ public final class Restores implements Scenario {
         Set<String> named = openBreaks().stream()
                 .map(found -> found.path("gateway_operation").asString())
                 .collect(Collectors.toCollection(TreeSet::new));
-        Violation.unless(named.equals(forgotten), "the breaks name %s, but the ledger lacks %s", named, forgotten);
+        Violation.unless(named.equals(forgotten), "no break names %s, and these are wrong: %s", world.gateway().operations().stream().filter(each -> forgotten.contains(each.id()) && !named.contains(each.id())).toList(), openBreaks().stream().filter(found -> !forgotten.contains(found.path("gateway_operation").asString())).toList());
         time.count("forgotten payments", forgotten.size());
     }
 
