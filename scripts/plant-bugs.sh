@@ -45,6 +45,11 @@ plant tax-remitted-twice finance finance/Remittances 'remitted.add(BigInteger.va
 plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 
+# Backup and restore.
+plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
+plant no-search-first restore gateway/Driver 'mayBeForgotten(call.ref()) ?' 'false ?'
+plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
+
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule 'reports.size() < Shard.SLOTS - 1' false

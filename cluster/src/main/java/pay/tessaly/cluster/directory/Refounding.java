@@ -46,10 +46,16 @@ public final class Refounding {
     /** Fills one node's empty data folder. The file that makes it a member comes last. */
     public void prepare(String node, Disk copies, Disk folder) {
         for (Shard shard : placement.shards()) {
-if (!shard.involves(node)) { continue; }
-ShardFiles replica = new ShardFiles(folder, shard.id(), shard.seatNumber(shard.slotOf(node)));
-if (shard.id() == Shard.DIRECTORY_ID) { replica.write(Directory.imageOf(placement), ShardFiles.START, _ -> new byte[0]); }
-else { new ShardFiles(copies, shard.id()).copyTo(replica); } }
+            if (!shard.involves(node)) {
+                continue;
+            }
+            ShardFiles replica = new ShardFiles(folder, shard.id(), shard.seatNumber(shard.slotOf(node)));
+            if (shard.id() == Shard.DIRECTORY_ID) {
+                replica.write(Directory.imageOf(placement), ShardFiles.START, _ -> new byte[0]);
+            } else {
+                new ShardFiles(copies, shard.id()).copyTo(replica);
+            }
+        }
         Membership.save(folder, node, placement);
     }
 }

@@ -68,9 +68,11 @@ public record Shard(
     }
 
     /** A number for the slot and its epoch, above 0. */
-public int seatNumber(int slot) { return seats.get(slot).epoch * SLOTS + slot; }
+    public int seatNumber(int slot) {
+        return seats.get(slot).epoch * SLOTS + slot;
+    }
 
-public int slotOf(String node) {
+    public int slotOf(String node) {
         int slot = SLOTS - 1;
         while (slot > NO_SLOT && !seats.get(slot).node.equals(node)) {
             slot--;

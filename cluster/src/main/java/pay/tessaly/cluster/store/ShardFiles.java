@@ -12,8 +12,9 @@ import pay.tessaly.cluster.host.Disk;
  * @param seat the number of the seat that the files are a whole copy for, or 0 in a backup
  */
 public record ShardFiles(Disk disk, int shard, int seat) {
-public ShardFiles(Disk disk, int shard) { this(disk, shard, 0); }
-
+    public ShardFiles(Disk disk, int shard) {
+        this(disk, shard, 0);
+    }
 
     /** Where a history's first record is. */
     public static final long START = HistoryFile.START;
@@ -42,7 +43,8 @@ public ShardFiles(Disk disk, int shard) { this(disk, shard, 0); }
             file.close();
         }
         LogState log = new LogState();
-        log.term = 1; log.filledSeat = seat;
+        log.term = 1;
+        log.filledSeat = seat;
         log.applied = new LogPosition(1, 1);
         Encoder bytes = new Encoder();
         new Checkpoint(0, historyEnd, log, image).write(bytes);
@@ -61,8 +63,7 @@ public ShardFiles(Disk disk, int shard) { this(disk, shard, 0); }
             if (!Format.HISTORY.readHeader(new Decoder(file.read(0, (int) START)), history())) {
                 throw damaged(0);
             }
-            target
-                    .write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
+            target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();
         }

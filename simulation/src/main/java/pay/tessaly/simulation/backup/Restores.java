@@ -152,7 +152,16 @@ public final class Restores implements Scenario {
         Set<String> named = openBreaks().stream()
                 .map(found -> found.path("gateway_operation").asString())
                 .collect(Collectors.toCollection(TreeSet::new));
-        Violation.unless(named.equals(forgotten), "no break names %s, and these are wrong: %s", world.gateway().operations().stream().filter(each -> forgotten.contains(each.id()) && !named.contains(each.id())).toList(), openBreaks().stream().filter(found -> !forgotten.contains(found.path("gateway_operation").asString())).toList());
+        Violation.unless(
+                named.equals(forgotten),
+                "no break names %s, and these are wrong: %s",
+                world.gateway().operations().stream()
+                        .filter(each -> forgotten.contains(each.id()) && !named.contains(each.id()))
+                        .toList(),
+                openBreaks().stream()
+                        .filter(found -> !forgotten.contains(
+                                found.path("gateway_operation").asString()))
+                        .toList());
         time.count("forgotten payments", forgotten.size());
     }
 
@@ -220,7 +229,7 @@ public final class Restores implements Scenario {
             JsonNode page = client.get(path + "?limit=1000&after=" + after);
             page.path(field).forEach(items::add);
             after = page.path("next").asString("");
-            more = page.path("more").asBoolean();
+            more = page.path("more").asBoolean(page.has("next"));
         }
         return items;
     }

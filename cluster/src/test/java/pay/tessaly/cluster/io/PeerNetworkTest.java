@@ -1,0 +1,127 @@
+package pay.tessaly.cluster.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.Network;
+
+/** What a stranger at the port between nodes can cost a node. */
+class PeerNetworkTest {
+    private static final int PATIENCE_MS = 8000;
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    private final BlockingQueue<Integer> receivedSizes = new LinkedBlockingQueue<>();
+    private final int port = freePort();
+
+    PeerNetworkTest() throws IOException {
+        network("secret")
+                .listen(
+                        group,
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                        (_, packet) -> receivedSizes.add(packet.length));
+    }
+
+    @AfterEach
+    void stop() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void aStrangersLongFrameClosesItsConnectionAtOnce() throws IOException {
+        try (Socket stranger = connect()) {
+            stranger.getOutputStream()
+                    .write(new Encoder().fixed32(Handshake.MAX_FRAME_BYTES + 1).toBytes());
+            assertClosed(stranger);
+        }
+    }
+
+    @Test
+    void seededNonsenseReachesNoReceiver() throws Exception {
+        for (int seed = 0; seed < 200; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Encoder frames = new Encoder();
+            for (int frame = 0; frame < 3; frame++) {
+                byte[] bytes = new byte[random.nextInt(40)];
+                for (int i = 0; i < bytes.length; i++) {
+                    bytes[i] = (byte) random.nextInt(random.nextBoolean() ? 3 : 256);
+                }
+                frames.fixed32(bytes.length).raw(bytes, 0, bytes.length);
+            }
+            try (Socket stranger = connect()) {
+                stranger.getOutputStream().write(frames.toBytes());
+                assertClosed(stranger);
+            }
+        }
+        send("another secret", 1);
+        send("secret", 7);
+        assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+        assertThat(receivedSizes).isEmpty();
+    }
+
+    @Test
+    void aPeersOversizedPacketIsNotDelivered() throws Exception {
+        send("secret", Network.MAX_PACKET_BYTES + 1);
+        send("secret", 7);
+        assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+        assertThat(receivedSizes.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void silentStrangersMakeWayForAPeer() throws Exception {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() <= PeerNetwork.MAX_STRANGERS) {
+                strangers.add(connect());
+            }
+            assertClosed(strangers.getFirst());
+            send("secret", 7);
+            assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
+    }
+
+    private PeerNetwork network(String secret) {
+        return new PeerNetwork(List.of(group.next()), "127.0.0.1:1", secret, null);
+    }
+
+    private void send(String secret, int bytes) {
+        PeerNetwork peer = network(secret);
+        group.execute(() -> peer.send(0, "127.0.0.1:" + port, new byte[bytes]));
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(PATIENCE_MS);
+        return socket;
+    }
+
+    /** Sooner than the handshake's own timeout. */
+    private static void assertClosed(Socket socket) throws IOException {
+        assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(Handshake.MAX_FRAME_BYTES);
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
