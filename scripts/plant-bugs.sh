@@ -48,6 +48,7 @@ plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decode
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
 plant no-search-first restore gateway/Driver 'mayBeForgotten(call.ref()) ?' 'false ?'
+plant no-undo-search restore gateway/Resolution '!signsOfUndoing.isEmpty()' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 
 # The restart rule, a part at a time.

@@ -2,6 +2,7 @@ package pay.tessaly.server.gateway;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -72,6 +74,13 @@ public final class Driver {
 
     private Resolution add(GatewayCall call, long ageMs) {
         Resolution resolution = new Resolution(this, call, mayBeForgotten(call.ref()) ? UNKNOWN_AGE_MS : ageMs);
+        if (call.ref().kind() == OperationRef.Kind.CAPTURE && mayBeForgotten(call.ref())) {
+            String checkout = call.ref().owner();
+            resolution.signsOfUndoing = List.of(
+                    new OperationRef(OperationRef.Kind.VOID, checkout, "", 1),
+                    new OperationRef(
+                            OperationRef.Kind.REVERSAL, checkout, call.ref().part(), 1));
+        }
         open.put(call.ref(), resolution);
         return resolution;
     }
@@ -79,6 +88,11 @@ public final class Driver {
     /** Whether this cluster may have made the operation after the backup that it was restored from. */
     private boolean mayBeForgotten(OperationRef ref) {
         return restored.getAsBoolean() && !provedNew.contains(ref.owner());
+    }
+
+    /** The checkout was being compensated after the backup. Completing it would credit sellers with refunded money. */
+    void foundUndoing(String checkout) {
+        leader.propose(new CheckoutCommand.Signal(checkout, CheckoutCommand.Action.CANCEL));
     }
 
     void foundNoAuthorization(String checkout) {

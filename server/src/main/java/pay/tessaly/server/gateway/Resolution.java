@@ -1,5 +1,6 @@
 package pay.tessaly.server.gateway;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class Resolution {
 
     @Nullable
     CaptureGroup group;
+
+    /** In a restored cluster: what to search for before anything else is done about a capture. */
+    List<OperationRef> signsOfUndoing = List.of();
 
     private long safeUntilMs;
     private long lastSentMs;
@@ -128,7 +132,9 @@ final class Resolution {
         long nowMs = driver.loop().nowMs();
         Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
         requests++;
-        if (pending != null) {
+        if (!signsOfUndoing.isEmpty()) {
+            gateway.search(signsOfUndoing.getFirst(), sighting -> onSignOfUndoing(sighting, nowMs));
+        } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call.ref(), pending, then);
         } else if (provableAtMs != NEVER || nowMs >= safeUntilMs) {
@@ -140,6 +146,20 @@ final class Resolution {
             gateway.send(call, then);
         }
         return true;
+    }
+
+    private void onSignOfUndoing(Sighting sighting, long askedMs) {
+        driver.desk().observe(sighting, askedMs);
+        if (sighting == Sighting.Nothing.NOT_FOUND) {
+            signsOfUndoing = signsOfUndoing.subList(1, signsOfUndoing.size());
+            startAfter(0);
+        } else if (sighting instanceof Sighting.Nothing) {
+            retry(0);
+        } else if (!over) {
+            signsOfUndoing = List.of();
+            driver.foundUndoing(call.ref().owner());
+            startAfter(0);
+        }
     }
 
     private void onSighting(Sighting sighting, long askedMs) {

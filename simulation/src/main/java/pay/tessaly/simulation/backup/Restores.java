@@ -120,7 +120,8 @@ public final class Restores implements Scenario {
         List<String> entries = entries();
         Violation.unless(
                 entriesBefore.containsAll(entries) && Set.copyOf(entries).size() == entries.size(),
-                "the journal has a repeated entry, or these new ones: %s", entries.stream().filter(entry -> !entriesBefore.contains(entry)).toList());
+                "the journal has a repeated entry, or these new ones: %s",
+                entries.stream().filter(entry -> !entriesBefore.contains(entry)).toList());
         Violation.unless(
                 entries.containsAll(entriesBefore.stream()
                         .filter(entry -> !entry.startsWith("payout"))
