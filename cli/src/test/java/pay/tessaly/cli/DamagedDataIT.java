@@ -1,0 +1,181 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cli.local.LocalNode;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.store.Format;
+
+/** Data folders that are shared, foreign, damaged or gone. The last test serves everything from the folder that was damaged. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DamagedDataIT {
+    private static final int CHECKOUTS = 20;
+
+    private SmallCluster cluster;
+    private int sparePort;
+
+    @BeforeAll
+    void start(@TempDir Path folder) throws Exception {
+        cluster = new SmallCluster(folder);
+        sparePort = Ports.random(1).nodeUrls().getFirst().getPort();
+        for (int number = 0; number < CHECKOUTS; number++) {
+            cluster.complete(1, "c" + number);
+        }
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        List<String> crashes = cluster.processes.crashes();
+        cluster.close();
+        assertThat(crashes).isEmpty();
+    }
+
+    @Test
+    @Order(1)
+    void aSecondProcessCannotOpenAFolder() throws Exception {
+        try (Tpay second = cluster.run("n1", cluster.node(1).data(), sparePort, cluster.secrets.clusterSecret())) {
+            assertThat(second.expectExit(1)).contains("another process is using the data folder");
+        }
+    }
+
+    @Test
+    @Order(2)
+    void aNodeWithAnotherSecretIsTurnedAway() throws Exception {
+        try (Tpay stranger = cluster.run(
+                "stranger",
+                cluster.folder.resolve("stranger"),
+                sparePort,
+                Secrets.fresh().clusterSecret())) {
+            stranger.await("(its TPAY_CLUSTER_SECRET differs)");
+            stranger.process().destroyForcibly();
+        }
+        assertThat(cluster.folder.resolve("stranger/node")).doesNotExist();
+        assertThat(cluster.api(1).require("GET", "/v1/cluster", "").path("nodes"))
+                .hasSize(3);
+    }
+
+    @Test
+    @Order(3)
+    void aNodeOfAnotherClusterIsTurnedAway() throws Exception {
+        LocalNode node = cluster.node(3);
+        node.process().kill();
+        FileDisk scratch = new FileDisk(cluster.folder.resolve("scratch"));
+        scratch.replace("node", Files.readAllBytes(node.data().resolve("node")));
+        Decoder own = Format.NODE.read(scratch, "node");
+        Encoder foreign = new Encoder().text(own.text()).number(own.number() + 1);
+        own.copyRest(foreign);
+        Format.NODE.write(scratch, "node", foreign);
+        node.wipeDisk();
+        Files.write(node.data().resolve("node"), scratch.read("node"));
+        node.process().start();
+
+        cluster.awaitLog(1, "belongs to another cluster, and is turned away");
+        cluster.complete(1, "beside-a-foreigner");
+        assertThat(cluster.api(3).get("/readyz").status()).isEqualTo(503);
+        assertThat(cluster.api(3).get("/v1/checkouts/c0").status()).isEqualTo(503);
+
+        node.process().kill();
+        node.wipeDisk();
+        node.process().start();
+        cluster.awaitReady(3);
+    }
+
+    /** The third node has just copied each shard, so it has checkpoints and histories. */
+    @Test
+    @Order(4)
+    void damagedFilesAreNoticedAndRebuilt() throws Exception {
+        LocalNode node = cluster.node(3);
+        node.process().kill();
+        flipBit(node.data().resolve("shards/1/checkpoint"), -1);
+        flipBit(node.data().resolve("shards/2/history"), 30);
+        try (Stream<Path> files = Files.list(node.data().resolve("shards/3/index"))) {
+            flipBit(
+                    files.filter(file -> file.toString().contains("MANIFEST"))
+                            .findFirst()
+                            .orElseThrow(),
+                    10);
+        }
+        flipBit(node.data().resolve("log/1"), 5);
+        node.process().start();
+
+        cluster.awaitLog(3, "shard 1 has no intact checkpoint");
+        cluster.awaitLog(3, "shards/2/history is damaged");
+        cluster.awaitLog(3, "it is rebuilt from the history");
+        cluster.awaitLog(3, "log/1 is torn or damaged");
+        cluster.awaitReady(3);
+    }
+
+    /** A negative offset counts from the end. */
+    private static void flipBit(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[Math.floorMod(offset, bytes.length)] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    @Test
+    @Order(5)
+    void twoWipedReplicasHaltTheShardUntilTheLossIsAccepted() throws Exception {
+        List<LocalNode> lost = List.of(cluster.node(1), cluster.node(2));
+        lost.forEach(node -> node.process().kill());
+        for (LocalNode node : lost) {
+            node.wipeDisk();
+            node.process().start();
+        }
+        cluster.awaitLog(1, "is halted: two of its replicas");
+        cluster.awaitLog(2, "--accept-data-loss");
+        SmallCluster.await(
+                "every replica halts",
+                () -> cluster.replicas(1).stream()
+                        .allMatch(replica -> replica.path("state").asString().equals("halted")));
+        assertThat(cluster.checkOut(1, "while-halted", "").status()).isEqualTo(503);
+        assertThat(cluster.api(1).get("/readyz").detail()).contains("halted");
+
+        List<Tpay> resumed = new ArrayList<>();
+        try {
+            for (LocalNode node : cluster.processes.nodes()) {
+                node.process().kill();
+                resumed.add(cluster.run(
+                        node.name(),
+                        node.data(),
+                        node.url().getPort(),
+                        cluster.secrets.clusterSecret(),
+                        "--accept-data-loss"));
+            }
+            cluster.awaitReady(1);
+            for (int number = 0; number < CHECKOUTS; number++) {
+                assertThat(cluster.api(1)
+                                .require("GET", "/v1/checkouts/c" + number, "")
+                                .path("status")
+                                .asString())
+                        .isEqualTo("completed");
+            }
+            cluster.complete(1, "after-the-loss");
+            assertThat(cluster.api(1)
+                            .require("GET", "/v1/accounts/gateway:clearing?currency=USD", "")
+                            .path("debits")
+                            .asInt())
+                    .isEqualTo(100 * (CHECKOUTS + 2));
+        } finally {
+            resumed.forEach(node -> node.process().destroyForcibly().onExit().join());
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.LocalNode;
+import pay.tessaly.cli.local.Tools;
+import tools.jackson.databind.JsonNode;
+
+/** A node that freezes, fills its disk, or fails to sync. The last two need the right to mount and to trace. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FailingNodeIT {
+    private static final int OPEN_CHECKOUTS = 300;
+
+    /** Each of the node's two lanes may have been frozen between its lease check and its socket. */
+    private static final int MAX_CALLS_AFTER_WAKING = 2;
+
+    private SmallCluster cluster;
+
+    @BeforeAll
+    void start(@TempDir Path folder) throws Exception {
+        cluster = new SmallCluster(folder);
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    /** The gateway fails every call before it has any effect, so the owner is frozen with a hundred retries due. */
+    @Test
+    @Order(1)
+    void aDeposedOwnerStartsNoCallWhenItWakes() throws Exception {
+        cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": false}");
+        cluster.gateway().require("PUT", "/sim/weather", "{\"error_500_before\": 1}");
+        for (int number = 0; number < OPEN_CHECKOUTS; number++) {
+            String id = "c" + number;
+            SmallCluster.await(
+                    id + " is saved", () -> cluster.checkOut(1, id, "").status() == 202);
+        }
+        SmallCluster.await("n3 owns open calls", () -> openCalls() >= OPEN_CHECKOUTS / 6);
+        int owned = openCalls();
+        cluster.node(3).process().pause();
+        long callsBefore;
+        try {
+            cluster.gateway().require("PUT", "/sim/weather", "{}");
+            for (int number = 0; number < OPEN_CHECKOUTS; number++) {
+                cluster.complete(1, "c" + number);
+            }
+            callsBefore = paymentCalls();
+        } finally {
+            cluster.node(3).process().resume();
+        }
+        SmallCluster.await("n3 has dropped its calls", () -> openCalls() == 0);
+
+        long callsAfterWaking = paymentCalls() - callsBefore;
+        System.out.printf("Frozen with %d open calls, the owner made %d after waking.%n", owned, callsAfterWaking);
+        assertThat(callsAfterWaking).isLessThanOrEqualTo(MAX_CALLS_AFTER_WAKING);
+        cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": true}");
+    }
+
+    private int openCalls() throws InterruptedException {
+        return cluster.api(3)
+                .require("GET", "/v1/node", "")
+                .path("open_gateway_calls")
+                .asInt();
+    }
+
+    /** Reconciliation reads the settlement feed all the time, and moves no money. */
+    private long paymentCalls() throws InterruptedException {
+        return cluster.gateway()
+                .require("GET", "/sim/stats", "")
+                .path("answers")
+                .propertyStream()
+                .filter(kind -> !kind.getKey().equals("settlements"))
+                .flatMap(kind -> kind.getValue().valueStream())
+                .mapToLong(JsonNode::asLong)
+                .sum();
+    }
+
+    @Test
+    @Order(2)
+    void aFullDiskRefusesEarlyAndRecovers() throws Exception {
+        LocalNode node = cluster.node(3);
+        String data = node.data().toString();
+        assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data), "may mount a small file system");
+        try {
+            node.process().kill();
+            node.process().start();
+            cluster.awaitReady(3);
+
+            Tools.run("mount", "-o", "remount,size=32m", data);
+            AtomicInteger ids = new AtomicInteger();
+            SmallCluster.await("new work is refused", () -> {
+                AdminClient.Answer answer = cluster.checkOut(1, "early" + ids.incrementAndGet(), "");
+                return answer.status() == 429 && answer.detail().contains("disk is nearly full");
+            });
+            String refused = "early" + ids.get();
+            assertThat(cluster.api(1).get("/v1/checkouts/" + refused).status()).isEqualTo(404);
+
+            assertThat(succeeds("dd", "if=/dev/zero", "of=" + data + "/filler", "bs=4k"))
+                    .as("fits")
+                    .isFalse();
+            SmallCluster.await("the log is out of room", () -> {
+                cluster.checkOut(1, "late" + ids.incrementAndGet(), "");
+                return Files.readString(cluster.folder.resolve("n3.log")).contains("the disk is full");
+            });
+            cluster.complete(1, "on-the-other-two");
+
+            Tools.run("mount", "-o", "remount,size=1g", data);
+            cluster.complete(3, refused);
+            SmallCluster.await(
+                    "n3 leads again",
+                    () -> cluster.replicas(3).stream()
+                            .anyMatch(replica -> replica.path("leading").asBoolean()));
+            assertThat(cluster.processes.crashes()).isEmpty();
+        } finally {
+            node.process().kill();
+            Tools.run("umount", data);
+            node.process().start();
+        }
+        cluster.awaitReady(3);
+    }
+
+    @Test
+    @Order(3)
+    void aFailedSyncStopsTheNodeAndLosesNothing() throws Exception {
+        assumeTrue(succeeds("strace", "-V") && System.getProperty("user.name").equals("root"), "may trace a node");
+        ProcessHandle node = ProcessHandle.current()
+                .children()
+                .filter(child -> child.info()
+                        .commandLine()
+                        .orElse("")
+                        .contains("--data=" + cluster.node(3).data()))
+                .findFirst()
+                .orElseThrow();
+        Process tracer = new ProcessBuilder(
+                        "strace",
+                        "-f",
+                        "-o/dev/null",
+                        "-etrace=fdatasync",
+                        "-einject=fdatasync:error=EIO",
+                        "-p" + node.pid())
+                .start();
+        AtomicInteger ids = new AtomicInteger();
+        try {
+            SmallCluster.await("n3 stops", () -> {
+                cluster.complete(1, "synced" + ids.incrementAndGet());
+                return !cluster.node(3).process().isRunning();
+            });
+        } finally {
+            tracer.destroy();
+        }
+        assertThat(cluster.processes.crashes())
+                .singleElement()
+                .asString()
+                .contains("n3 exited by itself with status 70");
+        cluster.awaitLog(3, "Input/output error");
+
+        cluster.node(3).process().kill();
+        cluster.node(3).process().start();
+        cluster.awaitReady(3);
+        for (int number = 1; number <= ids.get(); number++) {
+            assertThat(cluster.api(3)
+                            .require("GET", "/v1/checkouts/synced" + number, "")
+                            .path("status")
+                            .asString())
+                    .isEqualTo("completed");
+        }
+    }
+
+    private static boolean succeeds(String... command) {
+        try {
+            Tools.run(command);
+            return true;
+        } catch (CommandFailure _) {
+            return false;
+        }
+    }
+}

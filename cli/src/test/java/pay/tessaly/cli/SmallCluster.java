@@ -1,0 +1,128 @@
+package pay.tessaly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Founding;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cli.local.LocalNode;
+import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
+import tools.jackson.databind.JsonNode;
+
+/** Three real nodes with three shards of each kind, and the steps that fault tests share. */
+final class SmallCluster implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final String CART = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "legs": [{"seller": "%s", "amount": 100}]}""";
+
+    final Secrets secrets = Secrets.fresh();
+    final Path folder;
+    final LocalCluster processes;
+
+    SmallCluster(Path folder) throws IOException, InterruptedException {
+        this.folder = folder;
+        processes = new LocalCluster(
+                new LocalCluster.Spec(
+                        folder,
+                        new Founding.Shape(3, 3, 3),
+                        Ports.random(3),
+                        secrets,
+                        null,
+                        Duration.ofHours(24),
+                        false),
+                false,
+                Map.of("TPAY_JAVA_OPTS", "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"));
+        processes.start();
+    }
+
+    LocalNode node(int number) {
+        return processes.nodes().get(number - 1);
+    }
+
+    AdminClient api(int number) {
+        return processes.admin(node(number));
+    }
+
+    AdminClient gateway() {
+        return new AdminClient(processes.gatewayUrl(), secrets.gatewayKey());
+    }
+
+    AdminClient.Answer checkOut(int node, String id, String query) throws InterruptedException {
+        return api(node).send("PUT", "/v1/checkouts/" + id + query, CART.formatted("seller-" + id));
+    }
+
+    void complete(int node, String id) throws Exception {
+        await(
+                id + " completes",
+                () -> checkOut(node, id, "?wait=5")
+                        .json()
+                        .path("status")
+                        .asString("")
+                        .equals("completed"));
+    }
+
+    void awaitReady(int node) throws Exception {
+        await("n" + node + " is ready", () -> api(node).get("/readyz").isOk());
+    }
+
+    /** The node's replicas, without the directory's. */
+    List<JsonNode> replicas(int node) throws InterruptedException {
+        return api(node)
+                .get("/v1/node")
+                .json()
+                .path("replicas")
+                .valueStream()
+                .filter(replica -> replica.path("shard").asInt() > 0)
+                .toList();
+    }
+
+    void awaitLog(int node, String text) throws Exception {
+        await(
+                "n" + node + " logs " + text,
+                () -> Files.readString(folder.resolve("n" + node + ".log")).contains(text));
+    }
+
+    /** Starts a node by hand, with the first node as its seed. */
+    Tpay run(String name, Path data, int httpPort, String clusterSecret, String... more) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "node",
+                "--name=" + name,
+                "--data=" + data,
+                "--http=127.0.0.1:" + httpPort,
+                "--listen=127.0.0.1:" + (httpPort + 100),
+                "--join=127.0.0.1:" + (node(1).url().getPort() + 100),
+                "--gateway=" + processes.gatewayUrl()));
+        arguments.addAll(List.of(more));
+        Map<String, String> environment = Map.of(
+                "TPAY_JAVA_OPTS", "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",
+                "TPAY_ADMIN_KEY", secrets.adminKey(),
+                "TPAY_CLUSTER_SECRET", clusterSecret,
+                "TPAY_GATEWAY_KEY", secrets.gatewayKey(),
+                "TPAY_WEBHOOK_SECRET", secrets.webhookSecret());
+        return Tpay.start(folder, environment, arguments.toArray(String[]::new));
+    }
+
+    static void await(String what, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() < deadlineNanos)
+                    .as("%s within %s", what, PATIENCE)
+                    .isTrue();
+            Thread.sleep(50);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        processes.close();
+    }
+}
