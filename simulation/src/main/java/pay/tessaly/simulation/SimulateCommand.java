@@ -19,6 +19,8 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Run seeded simulations of a whole cluster.")
 public final class SimulateCommand implements Callable<Integer> {
+private static final int PROGRESS_EVERY_SEEDS = 1000;
+
     @Parameters(arity = "0..1", defaultValue = "faults", paramLabel = "SUITE", description = "The kind of run.")
     private String suiteName;
 
@@ -39,7 +41,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
     private final Map<Long, Suite.Result> failures = new ConcurrentSkipListMap<>();
-    private final AtomicLong started = new AtomicLong();
+    private final AtomicLong finished = new AtomicLong();
+private final AtomicLong started = new AtomicLong();
     private final AtomicLong fingerprint = new AtomicLong();
 
     public static void main(String[] arguments) {
@@ -63,7 +66,7 @@ public final class SimulateCommand implements Callable<Integer> {
         for (Thread thread : threads) {
             thread.join();
         }
-        long ran = counts.getOrDefault("seeds", 0L);
+        long ran = finished.get();
         counts.forEach((what, count) -> System.out.printf("%,14d  %s%n", count, what));
         System.out.printf(
                 "%,d of %,d seeds failed, in %,d s and %,d ms of CPU a seed. Fingerprint %016x.%n",
@@ -83,7 +86,8 @@ public final class SimulateCommand implements Callable<Integer> {
                 return;
             }
             Suite.Result result = suite.run(firstSeed + number, trace ? System.out::println : null);
-            counts.merge("seeds", 1L, Long::sum);
+            long done = finished.incrementAndGet();
+if (done % PROGRESS_EVERY_SEEDS == 0) { System.out.printf("%,d seeds run, %d failed%n", done, failures.size()); }
             result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
             fingerprint.addAndGet(result.fingerprint());
             if (result.violation() != null) {

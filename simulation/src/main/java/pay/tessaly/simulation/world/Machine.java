@@ -217,7 +217,7 @@ public final class Machine {
 
         @Override
         public void schedule(long delayMs, Runnable task) {
-            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> strand.enter(task));
+            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> strand.fire(task));
         }
 
         @Override

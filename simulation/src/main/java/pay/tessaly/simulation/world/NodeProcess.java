@@ -105,7 +105,9 @@ final class NodeProcess {
         private final boolean mayBlock;
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private final Runnable turn = this::turn;
-        private boolean due;
+        private final List<Runnable> overdue = new ArrayList<>();
+private final boolean timersFirst = time.chance(0.5);
+private boolean due;
         private int stalls;
 
         private Strand(boolean mayBlock) {
@@ -130,7 +132,13 @@ final class NodeProcess {
             }
         }
 
-        private void wake() {
+        /** A loop that has been stopped may see to its sockets before the timers that fell due meanwhile. */
+void fire(Runnable timer) {
+if (mayRun() || timersFirst) { enter(timer); } else if (!dead) { overdue.add(timer); }
+}
+
+private void wake() {
+if (!overdue.isEmpty() && mayRun()) { tasks.addAll(overdue); overdue.clear(); }
             if (!due && !tasks.isEmpty() && mayRun()) {
                 due = true;
                 time.afterUs(time.random().nextLong(10, 200), turn);
