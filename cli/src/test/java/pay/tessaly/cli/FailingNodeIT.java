@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -25,7 +26,12 @@ import tools.jackson.databind.JsonNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FailingNodeIT {
-    private static final int OPEN_CHECKOUTS = 300;
+    private static final int OPEN_CHECKOUTS = 30;
+    private static final int LEGS = 30;
+    private static final String MANUAL_CART = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "capture": "manual", "legs": %s}""".formatted(IntStream.range(0, LEGS)
+            .mapToObj("{\"seller\": \"s%d\", \"amount\": 100}"::formatted)
+            .toList());
 
     /** Each of the node's two lanes may have been frozen between its lease check and its socket. */
     private static final int MAX_CALLS_AFTER_WAKING = 2;
@@ -42,25 +48,35 @@ class FailingNodeIT {
         cluster.close();
     }
 
-    /** The gateway fails every call before it has any effect, so the owner is frozen with a hundred retries due. */
+    /** The gateway fails every call before it has any effect, so the owner is frozen with hundreds of retries due. */
     @Test
     @Order(1)
     void aDeposedOwnerStartsNoCallWhenItWakes() throws Exception {
+        for (int number = 0; number < OPEN_CHECKOUTS; number++) {
+            String path = "/v1/checkouts/c" + number + "?wait=5&until=authorized";
+            SmallCluster.await(
+                    path + " is held",
+                    () -> cluster.api(1).send("PUT", path, MANUAL_CART).text().contains("\"authorized\""));
+        }
         cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": false}");
         cluster.gateway().require("PUT", "/sim/weather", "{\"error_500_before\": 1}");
         for (int number = 0; number < OPEN_CHECKOUTS; number++) {
-            String id = "c" + number;
+            String path = "/v1/checkouts/c" + number + "/capture";
             SmallCluster.await(
-                    id + " is saved", () -> cluster.checkOut(1, id, "").status() == 202);
+                    path + " is saved",
+                    () -> cluster.api(1).send("POST", path, "").status() == 202);
         }
-        SmallCluster.await("n3 owns open calls", () -> openCalls() >= OPEN_CHECKOUTS / 6);
+        SmallCluster.await("n3 owns open calls", () -> openCalls() >= 4 * LEGS);
         int owned = openCalls();
         cluster.node(3).process().pause();
         long callsBefore;
         try {
             cluster.gateway().require("PUT", "/sim/weather", "{}");
             for (int number = 0; number < OPEN_CHECKOUTS; number++) {
-                cluster.complete(1, "c" + number);
+                String path = "/v1/checkouts/c" + number + "?wait=5";
+                SmallCluster.await(
+                        path + " completes",
+                        () -> cluster.api(1).get(path).text().contains("\"completed\""));
             }
             callsBefore = paymentCalls();
         } finally {

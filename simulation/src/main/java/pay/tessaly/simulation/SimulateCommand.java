@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Run seeded simulations of a whole cluster.")
 public final class SimulateCommand implements Callable<Integer> {
-private static final int PROGRESS_EVERY_SEEDS = 1000;
+    private static final int PROGRESS_EVERY_SEEDS = 1000;
 
     @Parameters(arity = "0..1", defaultValue = "faults", paramLabel = "SUITE", description = "The kind of run.")
     private String suiteName;
@@ -42,7 +42,7 @@ private static final int PROGRESS_EVERY_SEEDS = 1000;
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
     private final Map<Long, Suite.Result> failures = new ConcurrentSkipListMap<>();
     private final AtomicLong finished = new AtomicLong();
-private final AtomicLong started = new AtomicLong();
+    private final AtomicLong started = new AtomicLong();
     private final AtomicLong fingerprint = new AtomicLong();
 
     public static void main(String[] arguments) {
@@ -87,7 +87,9 @@ private final AtomicLong started = new AtomicLong();
             }
             Suite.Result result = suite.run(firstSeed + number, trace ? System.out::println : null);
             long done = finished.incrementAndGet();
-if (done % PROGRESS_EVERY_SEEDS == 0) { System.out.printf("%,d seeds run, %d failed%n", done, failures.size()); }
+            if (done % PROGRESS_EVERY_SEEDS == 0) {
+                System.out.printf("%,d seeds run, %d failed%n", done, failures.size());
+            }
             result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
             fingerprint.addAndGet(result.fingerprint());
             if (result.violation() != null) {

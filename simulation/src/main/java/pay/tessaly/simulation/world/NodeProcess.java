@@ -106,8 +106,8 @@ final class NodeProcess {
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private final Runnable turn = this::turn;
         private final List<Runnable> overdue = new ArrayList<>();
-private final boolean timersFirst = time.chance(0.5);
-private boolean due;
+        private final boolean timersFirst = time.chance(0.5);
+        private boolean due;
         private int stalls;
 
         private Strand(boolean mayBlock) {
@@ -133,12 +133,19 @@ private boolean due;
         }
 
         /** A loop that has been stopped may see to its sockets before the timers that fell due meanwhile. */
-void fire(Runnable timer) {
-if (mayRun() || timersFirst) { enter(timer); } else if (!dead) { overdue.add(timer); }
-}
+        void fire(Runnable timer) {
+            if (mayRun() || timersFirst) {
+                enter(timer);
+            } else if (!dead) {
+                overdue.add(timer);
+            }
+        }
 
-private void wake() {
-if (!overdue.isEmpty() && mayRun()) { tasks.addAll(overdue); overdue.clear(); }
+        private void wake() {
+            if (!overdue.isEmpty() && mayRun()) {
+                tasks.addAll(overdue);
+                overdue.clear();
+            }
             if (!due && !tasks.isEmpty() && mayRun()) {
                 due = true;
                 time.afterUs(time.random().nextLong(10, 200), turn);
