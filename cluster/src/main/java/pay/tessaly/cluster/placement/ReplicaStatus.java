@@ -8,13 +8,11 @@ import pay.tessaly.base.Encoder;
 /**
  * How one node's copy of a shard is doing.
  *
+ * @param lane the event loop that it lives on, which it keeps while the node runs
  * @param ticket names a copy that has no seat, for {@link Shard.Move}
  */
-public record ReplicaStatus(int shard, State state, int epoch, boolean leading, long ticket) implements Encodable {
-    public ReplicaStatus(int shard, State state, int epoch, boolean leading) {
-        this(shard, state, epoch, leading, 0);
-    }
-
+public record ReplicaStatus(int shard, State state, int epoch, boolean leading, int lane, long ticket)
+        implements Encodable {
     public enum State {
         LOADING,
         /** It may not vote or store anything until both peers have told it how far their logs go. */
@@ -34,10 +32,10 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
 
     @Override
     public void write(Encoder out) {
-        out.number(shard).choice(state).number(epoch).flag(leading).number(ticket);
+        out.number(shard).choice(state).number(epoch).flag(leading).number(lane).number(ticket);
     }
 
     public static ReplicaStatus read(Decoder in) {
-        return new ReplicaStatus(in.count(), in.choice(State.ALL), in.count(), in.flag(), in.number());
+        return new ReplicaStatus(in.count(), in.choice(State.ALL), in.count(), in.flag(), in.count(), in.number());
     }
 }

@@ -36,7 +36,11 @@ public final class Layout {
             added.add(new Shard(shards.size() + index, kind, index, seats, index % Shard.SLOTS, null));
         }
         added.forEach(shard -> shard.seats().forEach(seat -> earlier.add(seat.node(), 1)));
-        shards.addAll(Leaders.balance(added, name -> requireNonNull(members.get(name)), _ -> true));
+        shards.addAll(Leaders.balance(
+                added,
+                (shard, slot) ->
+                        new Leaders.Place(requireNonNull(members.get(shard.node(slot))), Leaders.Place.ANY_LANE),
+                _ -> true));
     }
 
     public List<Shard> shards() {

@@ -10,33 +10,62 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * Evens out the preferred leaders of one kind. A node with too many may share no shard with one that has too few, so
- * leadership is passed along chains of nodes.
+ * Evens out the preferred leaders of one kind: over lanes, since one full lane limits the whole cluster, and then over
+ * nodes. A lane with too many may share no shard with one that has too few, so leadership is passed along chains.
  */
 final class Leaders {
-    private record Pass(Member from, int shard, int toSlot) {}
+    /** Small enough that a node's share only breaks ties between lanes. */
+    private static final double NODE_WEIGHT = 1.0 / (1 << 20);
+
+    /** Where a replica runs. */
+    record Place(Member node, int lane) {
+        /** Before there are any replicas. A node spreads those that it is to lead over its lanes by itself. */
+        static final int ANY_LANE = -1;
+
+        static final int UNKNOWN_LANE = -2;
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Place place
+                    && lane == place.lane
+                    && node.name().equals(place.node.name());
+        }
+
+        @Override
+        public int hashCode() {
+            return node.name().hashCode() * 31 + lane;
+        }
+    }
+
+    private record Pass(Place from, int shard, int toSlot) {}
 
     private final List<Shard> shards;
-    private final Function<String, Member> members;
+    private final List<List<Place>> places;
     private final Predicate<Member> mayLead;
-    private final Tally tally = new Tally();
-    private final Map<Member, Set<Integer>> led = new LinkedHashMap<>();
+    private final Tally byNode = new Tally();
+    private final Map<Place, Set<Integer>> led = new LinkedHashMap<>();
 
-    private Leaders(List<Shard> shards, Function<String, Member> members, Predicate<Member> mayLead) {
+    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, Predicate<Member> mayLead) {
         this.shards = new ArrayList<>(shards);
-        this.members = members;
         this.mayLead = mayLead;
+        places = shards.stream()
+                .map(shard -> IntStream.range(0, Shard.SLOTS)
+                        .mapToObj(slot -> placeOf.apply(shard, slot))
+                        .toList())
+                .toList();
     }
 
     /** @param shards all of one kind, in the order of their indexes */
-    static List<Shard> balance(List<Shard> shards, Function<String, Member> members, Predicate<Member> mayLead) {
-        Leaders leaders = new Leaders(shards, members, mayLead);
+    static List<Shard> balance(
+            List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, Predicate<Member> mayLead) {
+        Leaders leaders = new Leaders(shards, placeOf, mayLead);
         shards.forEach(shard -> leaders.count(shard, 1));
         shards.forEach(leaders::replaceIfUnfit);
         boolean improved = true;
@@ -50,7 +79,7 @@ final class Leaders {
         if (!isFit(shard, shard.preferred())) {
             shard.succession().stream()
                     .filter(slot -> isFit(shard, slot))
-                    .min(Comparator.comparingDouble(slot -> tally.costOfOneMore(at(shard, slot))))
+                    .min(Comparator.comparingDouble(slot -> costOfOneMore(at(shard, slot))))
                     // With every seat on a draining node, a move must still be able to get past the leader.
                     .or(() -> shard.succession().stream()
                             .filter(slot -> !isMoving(shard, slot))
@@ -59,37 +88,40 @@ final class Leaders {
         }
     }
 
-    /** A search that fails rules out all that it reached, since the nodes after it are no fuller. */
+    /**
+     * A search that fails rules out all that it reached, since the lanes after it are no fuller. A silent node's lanes
+     * aren't known, so it keeps its shards for when it returns, and gets no more.
+     */
     private boolean relieveTheFullest() {
-        List<Member> fullestFirst = new ArrayList<>(led.keySet());
-        fullestFirst.sort(Comparator.comparingDouble(tally::gainOfOneLess).reversed());
-        Set<String> ruledOut = new HashSet<>();
+        List<Place> fullestFirst = new ArrayList<>(led.keySet());
+        fullestFirst.removeIf(place -> place.lane == Place.UNKNOWN_LANE);
+        fullestFirst.sort(Comparator.comparingDouble(this::gainOfOneLess).reversed());
+        Set<Place> ruledOut = new HashSet<>();
         boolean improved = false;
-        for (Member node : fullestFirst) {
-            improved |= !ruledOut.contains(node.name()) && relieve(node, ruledOut);
+        for (Place place : fullestFirst) {
+            improved |= !ruledOut.contains(place) && relieve(place, ruledOut);
         }
         return improved;
     }
 
-    private boolean relieve(Member full, Set<String> ruledOut) {
-        Map<String, Pass> reachedBy = new HashMap<>();
-        ArrayDeque<Member> next = new ArrayDeque<>(List.of(full));
+    private boolean relieve(Place full, Set<Place> ruledOut) {
+        Map<Place, Pass> reachedBy = new HashMap<>();
+        ArrayDeque<Place> next = new ArrayDeque<>(List.of(full));
         while (!next.isEmpty()) {
-            Member from = next.remove();
-            for (int index : led.getOrDefault(from, Set.of())) {
+            Place from = next.remove();
+            for (int index : ledAt(from)) {
                 Shard shard = shards.get(index);
                 for (int slot : shard.succession()) {
-                    Member to = at(shard, slot);
-                    if (to.name().equals(full.name())
-                            || ruledOut.contains(to.name())
+                    Place to = at(shard, slot);
+                    if (to.equals(full)
+                            || to.lane == Place.UNKNOWN_LANE
+                            || ruledOut.contains(to)
                             || !isFit(shard, slot)
-                            || reachedBy.putIfAbsent(to.name(), new Pass(from, index, slot)) != null) {
+                            || reachedBy.putIfAbsent(to, new Pass(from, index, slot)) != null) {
                         continue;
                     }
-                    if (tally.costOfOneMore(to) < tally.gainOfOneLess(full)) {
-                        for (Pass pass = reachedBy.get(to.name());
-                                pass != null;
-                                pass = reachedBy.get(pass.from.name())) {
+                    if (costOfOneMore(to) < gainOfOneLess(full)) {
+                        for (Pass pass = reachedBy.get(to); pass != null; pass = reachedBy.get(pass.from)) {
                             prefer(pass.shard, pass.toSlot);
                         }
                         return true;
@@ -102,8 +134,22 @@ final class Leaders {
         return false;
     }
 
+    private double costOfOneMore(Place place) {
+        return (place.lane == Place.ANY_LANE ? 0 : ledAt(place).size())
+                + NODE_WEIGHT * byNode.costOfOneMore(place.node);
+    }
+
+    private double gainOfOneLess(Place place) {
+        return (place.lane == Place.ANY_LANE ? 0 : ledAt(place).size() - 1)
+                + NODE_WEIGHT * byNode.gainOfOneLess(place.node);
+    }
+
+    private Set<Integer> ledAt(Place place) {
+        return led.getOrDefault(place, Set.of());
+    }
+
     private boolean isFit(Shard shard, int slot) {
-        return !isMoving(shard, slot) && mayLead.test(at(shard, slot));
+        return !isMoving(shard, slot) && mayLead.test(at(shard, slot).node);
     }
 
     private static boolean isMoving(Shard shard, int slot) {
@@ -117,8 +163,8 @@ final class Leaders {
     }
 
     private void count(Shard shard, int change) {
-        Member leader = at(shard, shard.preferred());
-        tally.add(leader.name(), change);
+        Place leader = at(shard, shard.preferred());
+        byNode.add(leader.node.name(), change);
         Set<Integer> own = led.computeIfAbsent(leader, _ -> new TreeSet<>());
         if (change > 0) {
             own.add(shard.index());
@@ -127,7 +173,7 @@ final class Leaders {
         }
     }
 
-    private Member at(Shard shard, int slot) {
-        return members.apply(shard.node(slot));
+    private Place at(Shard shard, int slot) {
+        return places.get(shard.index()).get(slot);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 
 /** Works out the next step towards a cluster that is whole and even. Once it is, the shards come back unchanged. */
@@ -59,10 +60,15 @@ public final class Planner {
         for (String kind : placement.kinds()) {
             List<Shard> ofKind =
                     shards.stream().filter(shard -> shard.kind().equals(kind)).toList();
-            Leaders.balance(ofKind, this::member, node -> node.mayHost(kind) && !isLost(node))
+            Leaders.balance(ofKind, this::place, node -> node.mayHost(kind) && !isLost(node))
                     .forEach(shard -> shards.set(shard.id(), shard));
         }
         return shards;
+    }
+
+    private Leaders.Place place(Shard shard, int slot) {
+        ReplicaStatus status = health.replica(shard.node(slot), shard.id());
+        return new Leaders.Place(member(shard.node(slot)), status == null ? Leaders.Place.UNKNOWN_LANE : status.lane());
     }
 
     /** A replica that is moving counts at its destination. */

@@ -269,7 +269,7 @@ final class Replica {
                     .put(
                             id,
                             voter == null || service == null
-                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false, ticket)
+                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false, lane.index(), ticket)
                                     : voter.status());
         }
     }

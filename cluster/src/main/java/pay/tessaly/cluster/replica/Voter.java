@@ -298,7 +298,7 @@ final class Voter implements Consensus.Owner {
         } else {
             state = rule.hasReachedFloor() && consensus.isCurrent() ? State.CURRENT : State.CATCHING_UP;
         }
-        return new ReplicaStatus(shardId, state, epoch, isLeader());
+        return new ReplicaStatus(shardId, state, epoch, isLeader(), lane.index(), 0);
     }
 
     private Shard shard() {

@@ -31,6 +31,8 @@ final class Model implements Health {
     /** Their replicas wait for as long as a peer is down. */
     final Set<String> restarted = new HashSet<>();
 
+    private final Map<String, Map<Integer, Integer>> lanes = new HashMap<>();
+
     Placement placement;
     int switches;
 
@@ -39,6 +41,7 @@ final class Model implements Health {
                         members.size(),
                         List.of(new Founding.Kind("a", shardsOfA, 1), new Founding.Kind("b", shardsOfB, 1)))
                 .place(1, members);
+        placement.shards().forEach(shard -> laneOf(shard.node(shard.preferred()), shard.id()));
     }
 
     static Member node(int number, String zone, int cores, String... roles) {
@@ -107,6 +110,19 @@ final class Model implements Health {
         return count(placement.shards(kind).stream().map(shard -> shard.node(shard.preferred())));
     }
 
+    /** Each node deals out the replicas of a kind as it gets them, starting with those that it is to lead. */
+    private int laneOf(String node, int shard) {
+        Map<Integer, Integer> own =
+                lanes.computeIfAbsent(node + placement.shard(shard).kind(), _ -> new HashMap<>());
+        return own.computeIfAbsent(
+                shard, _ -> own.size() % requireNonNull(placement.member(node)).cores());
+    }
+
+    Map<String, Long> leadersByLane(String kind) {
+        return count(placement.shards(kind).stream()
+                .map(shard -> shard.node(shard.preferred()) + '/' + laneOf(shard.node(shard.preferred()), shard.id())));
+    }
+
     long zones(Shard shard) {
         return shard.seats().stream()
                 .map(seat -> requireNonNull(placement.member(seat.node())).zone())
@@ -132,7 +148,12 @@ final class Model implements Health {
         }
         if (slot == Shard.NO_SLOT) {
             return new ReplicaStatus(
-                    id, shard.isMovingTo(node) ? ReplicaStatus.State.COPIED : ReplicaStatus.State.RETIRED, 0, false);
+                    id,
+                    shard.isMovingTo(node) ? ReplicaStatus.State.COPIED : ReplicaStatus.State.RETIRED,
+                    0,
+                    false,
+                    0,
+                    0);
         }
         boolean waits = restarted.contains(node)
                 && shard.peers(slot).anyMatch(peer -> !of(shard.node(peer)).isAlive());
@@ -140,6 +161,8 @@ final class Model implements Health {
                 id,
                 waits ? ReplicaStatus.State.WAITING_FOR_PEERS : ReplicaStatus.State.CURRENT,
                 shard.seats().get(slot).epoch(),
-                slot == shard.preferred());
+                slot == shard.preferred(),
+                laneOf(node, id),
+                0);
     }
 }

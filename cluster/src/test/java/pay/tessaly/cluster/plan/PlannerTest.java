@@ -39,6 +39,15 @@ class PlannerTest {
     }
 
     @Test
+    void afterGrowingEveryLaneLeads() {
+        Model model = new Model(nodes(0, 3, 1), 24, 12);
+        nodes(3, 6, 1).forEach(model::put);
+        model.settle();
+
+        assertThat(model.leadersByLane("a").values()).hasSize(24).containsOnly(1L);
+    }
+
+    @Test
     void sharesFollowCores() {
         Model model = new Model(nodes(0, 6, 1), 32, 1);
         model.put(Model.node(6, "z0", 8, "a"));
