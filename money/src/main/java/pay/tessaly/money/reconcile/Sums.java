@@ -58,7 +58,7 @@ public final class Sums implements Encodable {
     public static Sums read(Decoder in) {
         Sums sums = new Sums();
         for (int left = in.count(); left > 0; left--) {
-            sums.add(in.text(), new BigInteger(in.bytes()));
+            sums.add(in.text(), in.bigInteger());
         }
         return sums;
     }
