@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "load",
         description =
-                "Plays a workload against a running cluster and its simulated gateway, then audits every checkout.",
+                "Play a workload against a running cluster, and audit it. The cluster must use the simulated gateway.",
         footer = {
             "",
             "Needs TPAY_ADMIN_KEY and TPAY_GATEWAY_KEY. Exits 0 on a pass, 1 on a failure, and 2 if the run was partial or could not be made."

@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "bench",
-        description = "Play a workload, node faults included, on a fresh local cluster; audit it and measure its cost.",
+        description =
+                "Play a workload on a fresh local cluster, and measure its cost. It includes the node faults, and ends with the audit.",
         footer = {
             "",
             "Exits 0 only if the audit is clean and every limit holds.",

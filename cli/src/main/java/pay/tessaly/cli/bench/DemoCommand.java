@@ -12,7 +12,7 @@ import pay.tessaly.load.workload.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", description = "Run a short sale against a flaky gateway, kill a node on the way, and audit.")
+@Command(name = "demo", description = "Run an audited sale with a flaky gateway and a killed node.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int CHECKOUTS_PER_SECOND = 200;
 

@@ -21,8 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "verify",
-        description = "Recompute each ledger replica's hash chain and balances from its journal, and compare the "
-                + "replicas. Exits 0 only if all agree.")
+        description =
+                "Check every ledger replica against its journal. It recomputes hash chains and balances, compares the replicas, and exits 0 only if all agree.")
 public final class VerifyCommand extends RemoteCommand implements Callable<Integer> {
     private static final int HEADS_VERSION = 1;
     private static final int POLLS_PER_REPORT = 20;

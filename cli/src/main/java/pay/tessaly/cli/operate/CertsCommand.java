@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "certs",
-        description = "Make a certificate for each node, and on first use the authority that signs them.",
+        description = "Make a certificate for each node. On first use it also makes the authority that signs them.",
         footer = {"", "Example: tpay certs --dir certs n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,pay.example.com"})
 public final class CertsCommand implements Callable<Integer> {
     private static final Pattern NODE = Pattern.compile("(?!ca\\.(?:crt|key)=)([A-Za-z0-9][\\w.-]{0,63})=(.+)");

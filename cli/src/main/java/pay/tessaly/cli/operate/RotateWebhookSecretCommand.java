@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "rotate-webhook-secret",
-        description = "Accept the gateway's callbacks under the secret in TPAY_NEW_WEBHOOK_SECRET, without a restart.")
+        description =
+                "Change the secret of the gateway's callbacks, without a restart. The new one is in TPAY_NEW_WEBHOOK_SECRET.")
 public final class RotateWebhookSecretCommand extends RemoteCommand implements Callable<Integer> {
     @Option(
             names = "--overlap",

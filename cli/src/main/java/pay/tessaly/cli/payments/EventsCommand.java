@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "events",
-        description = "Print events, one JSON object a line, and then on standard error the cursor to go on from.")
+        description = "Print events, one JSON object a line. The cursor to go on from follows on standard error.")
 public final class EventsCommand extends RemoteCommand implements Callable<Integer> {
     private static final int PAGE_EVENTS = 1000;
 
