@@ -1,0 +1,63 @@
+# Backup and restore
+
+A backup has two problems that a single database doesn't. The shards are copied at different moments, and the gateway
+can't be rolled back with them.
+
+## The cut
+
+A checkout shard numbers its outbox entries for each ledger shard, and the ledger keeps a mark. A copy is usable only if
+*dropped ≤ mark ≤ made* for every pair. Copying the ledger first breaks the left side, and entries are lost. Copying it
+last breaks the right side, and the ledger later swallows new entries as duplicates.
+
+| Option | Verdict |
+| --- | --- |
+| Pause intake and drain | It takes as long as the slowest gateway call, which in a brownout is minutes. Not built |
+| Repair the numbers at restore | A ledger that is ahead has sales for checkouts that the copy still has open, and which might then be compensated. Not built |
+| Record the entries in transit, as Chandy and Lamport do | No delay, but the restore would have to run the ledger's state machine offline. Not built |
+| **Hold the drops**: checkout leaders go on sending but drop nothing; then copy the ledger, then them | Chosen. It needs no stored state and one test for each acknowledged batch |
+
+The hold is in one leader's memory and lasts two seconds at most. A leader without the unbroken hold refuses to give an
+image, and the backup starts again. The leader chooses the hold's token, since with the caller's id a resent request
+could start a new hold after the ledger had been copied. Histories only grow and are equal on all replicas, so they are
+fetched afterwards, from any replica, up to the image's position.
+
+`restore` writes whole data folders offline. Seeding replicas over the network would have added a state to the restart
+rule, which is the code that can least afford one. The new cluster has a new id, so old nodes are turned away, and the
+old name, so references stay the same.
+
+## Not paying twice
+
+The driver already searches before it sends a call whose key may have expired. A restored cluster treats every call as
+that old. If a checkout has no authorization at the gateway it has nothing else there, so a new checkout costs one search.
+
+The obvious version was wrong twice:
+
+- **References had the attempt's number.** If attempt 1 met a stored 500 and attempt 2 moved the money, the restored
+  cluster searched for attempt 1, found nothing and paid again. Searching a few attempts ahead only makes that rarer.
+  Attempts now share a reference, and only the key differs. Reversals keep the number, since they are retried after a
+  decline, and the gateway itself refuses a second full refund.
+- **A checkout that was undone after the backup came back as completed.** Seed 42 of the `restore` suite timed one out
+  with a clock jump. Sent again, it found its captures and credited sellers with money that had been refunded. Each
+  such capture now looks for a void or a reversal first, and cancels the checkout if there is one. We had expected a
+  break to be enough here, and it wasn't: the seller could have been paid before anyone read it.
+
+A new payout id defeats any search. So payouts stay paused until reconciliation has caught up and no payout break is open.
+
+## Evidence
+
+The `restore` suite takes backups under every fault of the simulation, restores one, lets the keys expire, and sends
+everything again. No money may move, the breaks must be exactly the payments that the ledger lacks, and the sellers'
+balances must end as they were. `scripts/plant-bugs.sh` removes one part at a time:
+
+| Removed | First failing seed | What it showed |
+| --- | --- | --- |
+| The hold | 61 | The ledger and the gateway differ |
+| Searching first | 1 | Money moved again |
+| The shared reference | 2 | Money moved again |
+
+Without the hold, a bad cut needs an entry to be posted and dropped within a few milliseconds. A test that took one
+backup of real processes would nearly always have passed.
+
+One near miss: a replica that finds no record at a position takes its file for damaged and deletes itself. The backup's
+first API passed a client's position straight to that code, so three bad URLs could have deleted a shard. Positions from
+outside now use a request of their own, which only refuses.
