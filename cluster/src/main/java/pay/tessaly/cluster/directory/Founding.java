@@ -43,8 +43,10 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
         layout.add(Shard.DIRECTORY_KIND, 1);
         for (Kind kind : kinds) {
             List<Member> hosts = hosts(members, kind.name);
-            int suited = Math.max(hosts.stream().mapToInt(Member::cores).sum(), 2 * hosts.size());
-            layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.clamp(suited, MIN_SHARDS, kind.maxChosen));
+            int lanes = hosts.stream().mapToInt(Member::cores).sum();
+            // A whole number of leaders for each lane, or the lanes with one more would set the pace.
+            int suited = Math.max(Math.max(lanes, 2 * hosts.size()), MIN_SHARDS) / lanes * lanes;
+            layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen));
         }
         return new Placement(clusterId, 1, false, members, layout.shards(), Map.of());
     }
