@@ -11,7 +11,6 @@ import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cli.remote.Money;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a settlement file with the journal's postings to the clearing account, operation by operation. It books nothing. */
