@@ -65,6 +65,10 @@ public final class Outbox implements Encodable {
         return queues.stream().anyMatch(queue -> queue.entries.stream().anyMatch(which));
     }
 
+    public long acknowledged(int ledgerShard) {
+        return queues.get(ledgerShard).acknowledged;
+    }
+
     public int ledgerShards() {
         return queues.size();
     }

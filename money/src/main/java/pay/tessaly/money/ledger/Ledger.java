@@ -48,8 +48,8 @@ public final class Ledger implements Book {
 
     /** Entries arrive at least once. The mark moves in the same commit as their postings, which makes that once. */
     private Reply post(LedgerCommand.Post post, long nowMs) {
-        // A source starts only after what was acknowledged. That is past the mark only if a loss of data was accepted.
-        long mark = Math.max(postedUpTo.getOrDefault(post.source(), 0L), post.after());
+        // What a source knows to be posted is past the mark only if a loss of data was accepted.
+        long mark = Math.max(postedUpTo.getOrDefault(post.source(), 0L), post.posted());
         long number = post.after();
         for (Entry entry : post.entries()) {
             number++;

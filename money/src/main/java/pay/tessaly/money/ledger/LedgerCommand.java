@@ -21,11 +21,18 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    /** A run of one checkout shard's outbox, whose first entry has the number {@code after + 1}. */
-    record Post(int source, long after, List<Entry> entries) implements LedgerCommand {
+    /** A run of one checkout shard's outbox, whose first entry has the number {@code after + 1}.
+     *
+     * @param posted how far the source knows that its outbox is posted. It is below {@code after} while earlier runs are under way
+     */
+    record Post(int source, long posted, long after, List<Entry> entries) implements LedgerCommand {
+        public Post(int source, long after, List<Entry> entries) {
+            this(source, after, after, entries);
+        }
+
         @Override
         public void write(Encoder out) {
-            out.number(POST).number(source).number(after).list(entries, Entry::write);
+            out.number(POST).number(source).number(posted).number(after).list(entries, Entry::write);
         }
     }
 
@@ -48,7 +55,7 @@ public sealed interface LedgerCommand extends Command {
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
             case OF_FINANCE -> new OfFinance(FinanceCommand.read(in));
-            case POST -> new Post(in.count(), in.number(), in.list(Entry::read));
+            case POST -> new Post(in.count(), in.number(), in.number(), in.list(Entry::read));
             case PAY_OUT -> new PayOut(in.text(), in.text(), in.text(), in.number());
             default -> throw MalformedException.unknown("ledger command", tag);
         };

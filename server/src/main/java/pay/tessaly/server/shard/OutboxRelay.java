@@ -1,8 +1,9 @@
 package pay.tessaly.server.shard;
 
+import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
@@ -11,16 +12,19 @@ import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.backup.Cuts;
 
 /**
- * Pushes a checkout shard's outbox to the ledger, with one batch in flight to each ledger shard. It needs no state of
- * its own to be right: a batch that is sent twice is posted once.
+ * Pushes a checkout shard's outbox to the ledger, with a few batches in flight to each ledger shard. It needs no state of
+ * its own to be right: a batch that is sent twice is posted once, and one that comes too early is ignored.
  */
 final class OutboxRelay {
     private static final int MAX_BATCH_ENTRIES = 2000;
 
+    private static final int MAX_IN_FLIGHT = 3;
+
     private final Site site;
     private final Leader leader;
     private final Outbox outbox;
-    private final boolean[] inFlight;
+    private final int[] inFlight;
+    private final long[] sentUpTo;
 
     /** What each ledger shard has acknowledged. It runs ahead of the outbox until that is committed. */
     private final long[] postedUpTo;
@@ -34,12 +38,16 @@ final class OutboxRelay {
 
     OutboxRelay(Site site, Leader leader, Outbox outbox, Cuts cuts) {
         this.cuts = cuts;
-        droppedUpTo = new long[outbox.ledgerShards()];
+
         this.site = site;
         this.leader = leader;
         this.outbox = outbox;
-        inFlight = new boolean[outbox.ledgerShards()];
-        postedUpTo = new long[outbox.ledgerShards()];
+        inFlight = new int[outbox.ledgerShards()];
+        sentUpTo = new long[outbox.ledgerShards()];
+        postedUpTo = IntStream.range(0, inFlight.length)
+                .mapToLong(outbox::acknowledged)
+                .toArray();
+        droppedUpTo = postedUpTo.clone();
     }
 
     /** Waits until the whole of the current commit is applied. */
@@ -56,40 +64,41 @@ final class OutboxRelay {
     }
 
     private void push(int ledgerShard) {
-        if (ended || inFlight[ledgerShard]) {
+        if (ended || inFlight[ledgerShard] == MAX_IN_FLIGHT) {
             return;
         }
-        LedgerCommand.Post batch =
-                outbox.next(site.shard().index(), ledgerShard, postedUpTo[ledgerShard], MAX_BATCH_ENTRIES);
+        LedgerCommand.Post batch = outbox.next(
+                site.shard().index(),
+                ledgerShard,
+                Math.max(sentUpTo[ledgerShard], postedUpTo[ledgerShard]),
+                MAX_BATCH_ENTRIES);
         if (batch.entries().isEmpty()) {
             return;
         }
-        inFlight[ledgerShard] = true;
-        Lane lane = site.lane();
-        lane.router()
-                .write(
-                        lane.view()
-                                .placement()
-                                .shards(Kinds.LEDGER)
-                                .get(ledgerShard)
-                                .id(),
-                        batch,
-                        answer -> {
-                            inFlight[ledgerShard] = false;
-                            if (answer instanceof Answer.Ok ok && !ended) {
-                                onPosted(batch, ledgerShard, ok.body());
-                            }
-                        });
+
+        long end = batch.after() + batch.entries().size();
+        inFlight[ledgerShard]++;
+        sentUpTo[ledgerShard] = end;
+        Shard ledger = site.lane().view().placement().shards(Kinds.LEDGER).get(ledgerShard);
+        var post = new LedgerCommand.Post(batch.source(), postedUpTo[ledgerShard], batch.after(), batch.entries());
+        site.lane().router().write(ledger.id(), post, answer -> onAnswer(answer, ledgerShard, end));
     }
 
-    private void onPosted(LedgerCommand.Post batch, int ledgerShard, Decoder answer) {
-        answer.choice(Verdict.ALL);
-        long upTo = Math.min(answer.number(), batch.after() + batch.entries().size());
-        if (upTo > batch.after()) {
-            postedUpTo[ledgerShard] = upTo;
+    private void onAnswer(Answer answer, int ledgerShard, long end) {
+        inFlight[ledgerShard]--;
+        if (!ended && answer instanceof Answer.Ok ok && markOf(ok.body()) >= end) {
+            postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
             dropPosted(ledgerShard);
             push(ledgerShard);
+        } else {
+            // The next push starts again from what is known to be posted.
+            sentUpTo[ledgerShard] = postedUpTo[ledgerShard];
         }
+    }
+
+    private static long markOf(Decoder answer) {
+        answer.choice(Verdict.ALL);
+        return answer.number();
     }
 
     void dropPosted() {
