@@ -47,3 +47,6 @@ payment checks.
 
 That suite's first version failed at seed 24: the overview showed an open checkout after all were final. The answer was
 630 ms old, within the second for which an overview is reused. The check now lets that time pass first.
+
+The suite also caught a later change. Captures that succeed came to be held back and committed together, and the timeline
+showed them as open with nobody working on them. It now shows them as answered and about to be saved.

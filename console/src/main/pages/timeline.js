@@ -20,7 +20,6 @@ const ACTIVITIES = {
   sending: "Sent, and waiting for the answer",
   searching: "Searching the gateway for it",
   polling: "Asking the gateway how it stands",
-  saving: "Saving the outcome",
 };
 
 /** @type {Record<string, string>} */
@@ -48,6 +47,9 @@ const moment = (tone, title, ...notes) =>
 
 /** @param {Progress} progress */
 function doing({ activity, next_in_ms = 0, requests, last_result = "" }) {
+  if (activity === "saving") {
+    return "The gateway has answered, and the outcome is about to be saved.";
+  }
   const last = RESULTS[last_result] ? `; the last to end ${RESULTS[last_result]}` : "";
   return `${ACTIVITIES[activity] ?? `Next try in ${duration(next_in_ms)}`}. This leader has made ${plural(requests, "request")}${last}.`;
 }

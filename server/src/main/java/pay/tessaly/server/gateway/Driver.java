@@ -16,6 +16,7 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.server.metrics.Meters.CallResult;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class Driver {
@@ -120,8 +121,12 @@ public final class Driver {
         open.values().forEach(resolution -> action.accept(resolution.call()));
     }
 
-    public Optional<CallProgress> progress(OperationRef ref) {
-        return Optional.ofNullable(open.get(ref)).map(Resolution::progress);
+    /** For a call that its saga has open. One that is no longer driven is a success that its group has yet to commit. */
+    public CallProgress progress(OperationRef ref) {
+        Resolution resolution = open.get(ref);
+        return resolution != null
+                ? resolution.progress()
+                : new CallProgress(ref, CallProgress.Activity.SAVING, 1, CallResult.SUCCEEDED, false, 0);
     }
 
     /** Ends an open call's pause, if it is in one. */
