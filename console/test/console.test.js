@@ -20,9 +20,6 @@ const executablePath = (process.env.PATH ?? "")
   .find(existsSync);
 assert.ok(executablePath, "this test needs chromium on the PATH");
 
-const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
-  stdio: ["ignore", "pipe", "inherit"],
-});
 const browser = await chromium.launch({ executablePath });
 const page = await browser.newPage();
 page.setDefaultTimeout(PATIENCE_MS);
@@ -31,6 +28,11 @@ page.setDefaultTimeout(PATIENCE_MS);
 const faults = [];
 page.on("pageerror", (error) => faults.push(error.message));
 page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+
+// No await may follow this until its output is read, or an early exit would go unnoticed.
+const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
 
 let base = "";
 let key = "";
