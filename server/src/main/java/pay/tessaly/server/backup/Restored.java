@@ -46,18 +46,17 @@ public final class Restored {
     /** Goes on once no payout that the backup lacks is still counted in a seller's balance. */
     public static void whenSafeToResume(Exchange exchange, Intake kind, Runnable then) {
         Standing.read(exchange, standing -> {
-            if (!standing.caughtUp()) {
-                throw new Problem(
-                        409,
-                        "not_reconciled",
-                        "reconciliation has yet to catch up since the restore; run `tpay recover`");
-            }
             if (kind == Intake.PAYOUTS && standing.openPayoutBreaks() > 0) {
                 throw new Problem(
                         409,
                         "not_reconciled",
                         standing.openPayoutBreaks()
                                 + " breaks about payouts are open; run `tpay recover`, or resolve them");
+            }
+            // It also holds for a few seconds after any change of leader, so it is worth a retry.
+            if (!standing.caughtUp()) {
+                throw Problem.unavailable(
+                        "reconciliation has yet to catch up since the restore; `tpay recover` waits for it");
             }
             then.run();
         });
