@@ -1,0 +1,89 @@
+import { group, isFinal, isOk, isRefusal } from "./tools.mjs";
+
+/** @import { Answer, Call, Entry, Evidence } from "./types.js" */
+
+/** The path of the resource that an entry or operation belongs to. @param {Partial<Record<"checkout" | "refund" | "payout" | "seller", string>>} owner */
+export function pathOf({ checkout, refund, payout, seller }) {
+  if (payout) return `/v1/sellers/${seller}/payouts/${payout}`;
+  return checkout && `/v1/checkouts/${checkout}${refund ? `/refunds/${refund}` : ""}`;
+}
+
+/** @param {Entry} entry @param {string} account */
+export const creditTo = (entry, account) =>
+  entry.postings.reduce((net, each) => net + (each.account === account ? each.credit - each.debit : 0), 0);
+
+/** @param {Call[]} calls */
+const firstDone = (calls) => Math.min(...calls.map(({ done }) => done));
+
+/** The evidence, indexed. */
+export class Facts {
+  /** @param {Evidence} evidence */
+  constructor(evidence) {
+    this.evidence = evidence;
+    const { lost } = evidence;
+    /** A restore takes back the answers since its backup, so those calls have unknown outcomes. */
+    this.calls = evidence.calls.map((call) =>
+      lost && call.done > lost.from && call.sent < lost.to && !isRefusal(call) ? { ...call, status: 0 } : call,
+    );
+    this.callsOn = group(this.calls, ({ path }) => path);
+    this.entriesOf = group(
+      evidence.journal.filter(({ kind }) => !/^(break_|chargeback)/.test(kind)),
+      pathOf,
+    );
+    this.operationsOf = group(evidence.operations, pathOf);
+    this.breaksOf = group(evidence.breaks, (found) => found.gateway_operation);
+    this.saved = evidence.intents.flatMap((intent) => {
+      const final = evidence.finals[intent.path];
+      return final ? [{ ...intent, final }] : [];
+    });
+  }
+
+  /** The gateway's succeeded operations. @param {string | undefined} path @param {string} type */
+  moved(path, type) {
+    return this.operationsOf(path).filter((each) => each.type === type && each.status === "succeeded");
+  }
+
+  /** When a client first heard such an answer. @param {string | undefined} path @param {(answer: Answer) => boolean} test */
+  heard(path, test = isFinal) {
+    return firstDone(this.callsOn(path).filter((call) => isOk(call) && test(call.answer)));
+  }
+
+  /** When a client first sent this. @param {string | undefined} path @param {string} verb */
+  asked(path, verb) {
+    const calls = this.callsOn(path).filter((call) => call.verb === verb && !isRefusal(call));
+    return Math.min(...calls.map(({ sent }) => sent));
+  }
+
+  /** The times between which clients know that an entry was posted. @param {Entry} entry */
+  postedWithin(entry) {
+    if (/^(break_|chargeback|payout_returned)/.test(entry.kind)) return { earliest: -Infinity, latest: Infinity };
+    const path = pathOf(entry);
+    const run = this.evidence.runs.find(({ id }) => entry.payout === `run-${id}`);
+    const latest = entry.kind === "payout_reserved" ? this.heard(path, () => true) : this.heard(path);
+    return { earliest: run?.started ?? this.asked(path, "put"), latest };
+  }
+
+  /** Whether a restore forgot something that this resource did at the gateway, and a break says so. @param {string} path */
+  isOwnedUpTo(path) {
+    const { lost } = this.evidence;
+    return this.operationsOf(path).some(
+      ({ id, decided }) =>
+        lost && decided > lost.from && this.breaksOf(id).some((each) => each.resolution !== "matched"),
+    );
+  }
+}
+
+/**
+ * A copy of a list in which the last item that passes the test is changed or, without a change, left out.
+ * @template T @param {T[]} items @param {(item: T) => unknown} test @param {(item: T) => Partial<T>} [change]
+ */
+export function tamper(items, test, change) {
+  const at = items.findLastIndex(test);
+  return items.flatMap((item, index) => (index !== at ? [item] : change ? [{ ...item, ...change(item) }] : []));
+}
+
+/** The final answers, with one of them changed. @param {Facts} facts @param {(final: Answer) => unknown} test @param {Answer} change */
+export function tamperFinal({ saved, evidence }, test, change) {
+  const found = saved.find(({ final }) => test(final));
+  return found ? { finals: { ...evidence.finals, [found.path]: { ...found.final, ...change } } } : {};
+}

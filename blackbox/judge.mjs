@@ -1,0 +1,31 @@
+import { Facts } from "./facts.mjs";
+import { CLIENT_PROMISES } from "./promises/clients.mjs";
+import { FEED_PROMISES } from "./promises/feeds.mjs";
+import { GATEWAY_PROMISES } from "./promises/gateway.mjs";
+import { LEDGER_PROMISES } from "./promises/ledger.mjs";
+
+/** @import { Evidence, Pledge, Verdict } from "./types.js" */
+
+const EXAMPLES = 3;
+const EXAMPLE_CHARS = 1500;
+export const PROMISES = [...CLIENT_PROMISES, ...GATEWAY_PROMISES, ...LEDGER_PROMISES, ...FEED_PROMISES];
+
+/** @param {Pledge} promise @param {Facts} facts */
+function hold(promise, facts) {
+  const result = { checked: 0, broken: 0, examples: /** @type {string[]} */ ([]) };
+  promise.check(facts, (holds, ...context) => {
+    result.checked++;
+    if (!holds && result.broken++ < EXAMPLES) result.examples.push(JSON.stringify(context).slice(0, EXAMPLE_CHARS));
+  });
+  return result;
+}
+
+/** Holds the evidence against each promise, and then a spoiled copy, which must fare worse. @param {Evidence} evidence @returns {Verdict[]} */
+export function judge(evidence) {
+  const facts = new Facts(evidence);
+  return PROMISES.map((promise) => {
+    const result = hold(promise, facts);
+    const spoiled = hold(promise, new Facts({ ...evidence, ...promise.spoil(facts) }));
+    return { name: promise.name, ...result, caught: spoiled.broken > result.broken };
+  });
+}

@@ -1,0 +1,144 @@
+// Promises about the answers that clients get.
+import { isDeepStrictEqual } from "node:util";
+import { tamper, tamperFinal } from "../facts.mjs";
+import { SETTLE_MS } from "../stage.mjs";
+import { isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
+
+/** @import { Body, Call, Pledge } from "../types.js" */
+
+/** @type {Record<string, string[]>} */
+const MAY_BECOME = {
+  pending: ["authorized", "completed", "compensating", "compensated", "paid", "returned", "succeeded", "failed"],
+  authorized: ["completed", "compensating", "compensated"],
+  compensating: ["compensated"],
+  paid: ["returned"],
+};
+
+/** @param {Body} body */
+const meaning = ({ shopper, currency, seller, amount, legs }) => ({
+  ...(legs ? { shopper, currency } : { amount, ...(currency ? { currency } : { seller }) }),
+  legs: legs?.map(({ seller, amount, fee, tax }) => `${seller} ${amount} ${fee} ${tax}`).sort(),
+});
+
+/** @param {Call} call */
+const isUndone = ({ answer }) => answer.status === "compensating" || answer.status === "compensated";
+
+/** @type {Pledge[]} */
+export const CLIENT_PROMISES = [
+  {
+    name: "1 Acknowledged work survives, as it was asked for",
+    check(facts, expect) {
+      for (const { path, body, type } of facts.evidence.intents) {
+        const acknowledged = facts.heard(path, () => true);
+        if (!body || acknowledged === Infinity) continue;
+        const final = facts.evidence.finals[path];
+        const kept = final && meaning(type === "refund" ? { ...final, currency: undefined } : final);
+        const missed = facts.callsOn(path).find((call) => call.status === 404 && call.sent > acknowledged);
+        expect(isDeepStrictEqual(kept, meaning(body)) && !missed, path, final, missed);
+      }
+    },
+    spoil: (facts) => tamperFinal(facts, ({ legs }) => legs, { legs: [] }),
+  },
+  {
+    name: "2 Everything is final within 60 s of the heal",
+    check(facts, expect) {
+      for (const { path, body, final } of facts.saved) {
+        const lateS = (facts.heard(path) - facts.evidence.healed - SETTLE_MS) / 1000;
+        expect(isFinal(final) && (!body || lateS <= 0), path, final, { lateS });
+      }
+    },
+    spoil: ({ evidence }) => ({ healed: evidence.healed - SETTLE_MS }),
+  },
+  {
+    name: "4 A status or version never moves backward",
+    check(facts, expect) {
+      for (const { path } of facts.saved) {
+        const answered = facts.callsOn(path).filter(isOk);
+        for (const { sent, answer } of answered) {
+          const earlier = answered.filter(({ done }) => done < sent).map((call) => call.answer);
+          const ahead = earlier.find(
+            ({ status = "", version = 0, reason }) =>
+              version > (answer.version ?? -1) ||
+              (reason && reason !== answer.reason) ||
+              (status !== answer.status && !MAY_BECOME[status]?.includes(answer.status ?? "")),
+          );
+          if (earlier.length > 0) expect(!ahead, path, ahead, answer);
+        }
+      }
+    },
+    spoil: ({ evidence }) => ({
+      calls: tamper(
+        evidence.calls,
+        ({ answer }) => answer.status === "compensated",
+        ({ answer }) => ({ answer: { ...answer, status: "authorized" } }),
+      ),
+    }),
+  },
+  {
+    name: "5 A refused request saved nothing, and never will",
+    check(facts, expect) {
+      for (const { path, body } of facts.evidence.intents) {
+        if (!body || facts.asked(path, "put") < Infinity) continue;
+        expect(!facts.evidence.finals[path] && facts.operationsOf(path).length === 0, path, facts.callsOn(path));
+      }
+    },
+    spoil: ({ evidence, saved }) => ({
+      calls: evidence.calls.map((call) => (call.path === saved[0]?.path ? { ...call, status: 503 } : call)),
+    }),
+  },
+  {
+    name: "5 Answers have the documented codes, and refusals are retriable",
+    check({ calls }, expect) {
+      for (const call of calls.filter(({ status }) => status > 0)) {
+        const { verb, status, answer } = call;
+        if (isRefusal(call)) expect(answer.retriable && call.retryAfter, call);
+        else if (isUnknown(call)) expect(answer.retriable && answer.code === "outcome_unknown", call);
+        else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
+        else if (verb === "get") expect(status === 200 || status === 404, call);
+        else if (verb === "balance" || verb === "trial") expect(status === 200, call);
+        else expect(status === (isFinal(answer) ? 200 : 202) || (status === 409 && verb !== "put"), call);
+      }
+    },
+    spoil: ({ evidence }) => ({ calls: tamper(evidence.calls, isOk, () => ({ status: 500 })) }),
+  },
+  {
+    name: "A cancel or capture does what its answer says",
+    check({ calls, evidence }, expect) {
+      for (const call of calls) {
+        const final = evidence.finals[call.path]?.status;
+        if (call.verb === "cancel" && isOk(call)) expect(isUndone(call) && final === "compensated", call, final);
+        if (call.verb === "cancel" && call.status === 409) expect(final === "completed", call, final);
+        if (call.verb === "capture" && call.status === 409) expect(final === "compensated", call, final);
+      }
+    },
+    spoil: ({ evidence }) => ({
+      calls: tamper(
+        evidence.calls,
+        (call) => call.verb === "cancel" && isOk(call),
+        () => ({ status: 409 }),
+      ),
+    }),
+  },
+  {
+    name: "A checkout is given up only for a true reason",
+    check(facts, expect) {
+      for (const { path, body, final } of facts.saved.filter(({ final }) => final.status === "compensated")) {
+        /** @param {string} type */
+        const declined = (type) =>
+          facts.operationsOf(path).some((each) => each.type === type && each.status === "declined");
+        const undone = facts.heard(path, ({ reason }) => reason !== undefined);
+        const clockStart = facts.asked(path, body?.capture === "manual" ? "capture" : "put");
+        /** @type {Record<string, boolean>} */
+        const truths = {
+          authorization_declined: declined("authorization"),
+          capture_declined: declined("capture"),
+          canceled: facts.asked(path, "cancel") < undone,
+          timed_out: undone - clockStart >= (body?.timeout_s ?? 0) * 1000,
+        };
+        expect(truths[final.reason ?? ""], path, final);
+      }
+    },
+    spoil: (facts) =>
+      tamperFinal(facts, ({ reason }) => reason === "authorization_declined", { reason: "capture_declined" }),
+  },
+];

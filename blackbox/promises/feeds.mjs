@@ -1,0 +1,73 @@
+// Promises about the journal's cursor, events, webhooks and the operator's commands.
+import { isDeepStrictEqual } from "node:util";
+import { pathOf, tamper } from "../facts.mjs";
+import { group } from "../tools.mjs";
+
+/** @import { Event, Pledge, Tail } from "../types.js" */
+
+/** Whether the reader had this item whenever it heard "no more" after that time. @param {Tail<unknown>} tail @param {number} index @param {number} time */
+const cameInTime = ({ ends }, index, time) => index < (ends.find(({ sent }) => sent > time)?.count ?? Infinity);
+
+/** @param {Event} event */
+const subjectOf = ({ type, data }) =>
+  pathOf({ checkout: data.checkout, seller: data.seller, [type.split(".")[0] ?? ""]: data.id });
+
+/** @type {Pledge[]} */
+export const FEED_PROMISES = [
+  {
+    name: "The journal's cursor yields each entry once, in its seller's order and in time",
+    check(facts, expect) {
+      const { journal, journalTail } = facts.evidence;
+      const followed = group(journalTail.items, ({ seller }) => seller);
+      expect(new Set(journalTail.items.map(({ id }) => id)).size === journal.length, "the number of entries");
+      for (const [seller, entries] of group(journal, ({ seller }) => seller).all) {
+        // Entries without a seller are on several shards, and so have no order.
+        if (seller) expect(JSON.stringify(entries) === JSON.stringify(followed(seller)), seller);
+      }
+      journalTail.items.forEach((entry, index) =>
+        expect(cameInTime(journalTail, index, facts.postedWithin(entry).latest), entry),
+      );
+    },
+    spoil: ({ evidence: { journalTail } }) => ({ journalTail: { ...journalTail, items: journalTail.items.slice(1) } }),
+  },
+  {
+    name: "Each outcome is one event, in time",
+    check(facts, expect) {
+      const { eventTail } = facts.evidence;
+      const outcomes = eventTail.items
+        .map((event, index) => ({ ...event, index }))
+        .filter(({ type }) => /^(checkout|refund|payout)\./.test(type));
+      const eventsOf = group(outcomes, subjectOf);
+      for (const { path, type, final } of facts.saved) {
+        const due = (final.status === "returned" ? ["paid", "returned"] : [final.status]).map((is) => `${type}.${is}`);
+        const events = eventsOf(path);
+        const types = events.map((event) => event.type);
+        const isInTime = cameInTime(eventTail, events[0]?.index ?? 0, facts.heard(path));
+        expect(isDeepStrictEqual(types, due) && isInTime, path, due, events);
+      }
+      for (const [path = "", events] of eventsOf.all) if (!facts.evidence.finals[path]) expect(false, events);
+    },
+    spoil: ({ evidence: { eventTail } }) => ({
+      eventTail: { ...eventTail, items: tamper(eventTail.items, ({ type }) => type === "checkout.completed") },
+    }),
+  },
+  {
+    name: "Each event reaches the webhook, signed",
+    check({ evidence: { eventTail, deliveries } }, expect) {
+      const deliveriesOf = group(deliveries, ({ id }) => id);
+      for (const { id } of eventTail.items) {
+        expect(deliveriesOf(id).length > 0 && deliveriesOf(id).every(({ signed }) => signed), id, deliveriesOf(id));
+      }
+    },
+    spoil: ({ evidence }) => ({
+      deliveries: evidence.deliveries.filter(({ id }) => id !== evidence.eventTail.items[0]?.id),
+    }),
+  },
+  {
+    name: "Recoveries, moves, runs, restores, verify and reconcile succeed",
+    check({ evidence }, expect) {
+      for (const step of evidence.steps) expect(!step.problem, step);
+    },
+    spoil: ({ evidence }) => ({ steps: tamper(evidence.steps, Boolean, () => ({ problem: "spoiled" })) }),
+  },
+];

@@ -1,0 +1,155 @@
+// Promises about what really happened at the gateway.
+import { creditTo, pathOf, tamper, tamperFinal } from "../facts.mjs";
+import { group, sum } from "../tools.mjs";
+
+/** @import { Facts } from "../facts.mjs" */
+/** @import { Answer, Operation, Pledge } from "../types.js" */
+
+/** The gateway's clock and this process's are the same machine's, read through different runtimes. */
+const CLOCK_SLACK_MS = 20;
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  left_out: "missing_at_gateway",
+  extra: "missing_in_ledger",
+  duplicate: "duplicate",
+  wrong_amount: "wrong_amount",
+  wrong_currency: "wrong_currency",
+};
+
+/** @param {Operation} operation */
+const isLateFact = ({ type }) => type === "chargeback" || type === "payout_return";
+/** @param {Operation} operation */
+const isCapture = ({ type, status, checkout }) => type === "capture" && status === "succeeded" && checkout;
+
+/** @param {Facts} facts @param {string} path @param {Answer} final */
+function checkoutIsTrue(facts, path, { status, currency, legs = [], capture }) {
+  const [holds = [], captures = [], refunds = [], voids = []] = ["authorization", "capture", "refund", "void"].map(
+    (type) => facts.moved(path, type),
+  );
+  const captured = sum(captures, ({ amount }) => amount);
+  if (holds.some((hold) => hold.currency !== currency || hold.amount !== sum(legs, ({ amount }) => amount)))
+    return false;
+  if (capture === "manual" && captures.some(({ decided }) => decided + CLOCK_SLACK_MS < facts.asked(path, "capture"))) {
+    return false;
+  }
+  if (status === "completed") {
+    const isTaken = legs.every((leg) =>
+      captures.some((each) => each.seller === leg.seller && each.amount === leg.amount),
+    );
+    return isTaken && captures.length === legs.length && refunds.length === 0;
+  }
+  const noHold = holds.every((hold) => hold.amount === captured || voids.some(({ parent }) => parent === hold.id));
+  return noHold && sum(refunds, ({ amount }) => amount) === captured;
+}
+
+/** @type {Pledge[]} */
+export const GATEWAY_PROMISES = [
+  {
+    name: "2 Money moves at most once, and only when asked for",
+    check({ evidence }, expect) {
+      const known = new Set(evidence.intents.map(({ path }) => path));
+      const phantoms = evidence.planted.filter(({ kind }) => kind === "extra").map(({ operation }) => operation);
+      const moves = evidence.operations.filter(
+        (each) =>
+          each.status === "succeeded" && each.type !== "void" && !isLateFact(each) && !phantoms.includes(each.id),
+      );
+      for (const same of group(moves, (each) => `${pathOf(each)} ${each.type} ${each.seller}`).all.values()) {
+        expect(same.length === 1 && same.every((each) => known.has(pathOf(each) ?? "")), same);
+      }
+    },
+    spoil: ({ evidence: { operations } }) => ({
+      operations: [...operations, ...operations.filter(isCapture).slice(-1)],
+    }),
+  },
+  {
+    name: "2 A final status is what happened at the gateway",
+    check(facts, expect) {
+      for (const { path, type, final } of facts.saved.filter(({ path }) => !facts.isOwnedUpTo(path))) {
+        const moves = facts.moved(path, type);
+        const isTrue =
+          type === "checkout"
+            ? checkoutIsTrue(facts, path, final)
+            : sum(moves, ({ amount }) => amount) === (final.status === "failed" ? 0 : final.amount) &&
+              moves.every(({ currency }) => type === "refund" || currency === final.currency) &&
+              (final.reason !== "declined" || facts.operationsOf(path).some(({ status }) => status === "declined"));
+        expect(isTrue, path, final, facts.operationsOf(path));
+      }
+    },
+    spoil: (facts) => tamperFinal(facts, ({ status }) => status === "completed", { status: "compensated" }),
+  },
+  {
+    name: "2 No money moves after a final status was heard",
+    check(facts, expect) {
+      for (const operation of facts.evidence.operations) {
+        if (operation.status === "declined" || isLateFact(operation)) continue;
+        const final = facts.heard(pathOf(operation));
+        expect(operation.status === "succeeded" && operation.decided < final + CLOCK_SLACK_MS, operation, { final });
+      }
+    },
+    spoil: ({ evidence }) => ({
+      operations: tamper(evidence.operations, isCapture, ({ decided }) => ({ decided: decided + 600_000 })),
+    }),
+  },
+  {
+    name: "3 Clearing equals the settlement feed, operation by operation",
+    check({ evidence: { feed, journal } }, expect) {
+      const rows = feed.map(({ id, currency, type, amount }) => ({
+        key: `${id} ${currency}`,
+        net: type === "capture" || type === "payout_return" ? amount : -amount,
+      }));
+      const postings = journal.map((entry) => ({
+        key: `${entry.gateway_operation} ${entry.currency}`,
+        net: creditTo(entry, "gateway:clearing"),
+      }));
+      for (const sides of group([...rows, ...postings], ({ key }) => key).all.values()) {
+        expect(sum(sides, ({ net }) => net) === 0, sides);
+      }
+    },
+    spoil: ({ evidence }) => ({ feed: evidence.feed.slice(1) }),
+  },
+  {
+    name: "Each planted break is found once with its cause, and no false one",
+    check({ evidence: { planted, breaks, operations, lost }, breaksOf }, expect) {
+      for (const { kind, operation } of planted) {
+        const found = breaksOf(operation).filter(({ cause }) => cause !== "over_refunded");
+        expect(
+          found.length === 1 && found[0]?.cause === CAUSES[kind] && found[0]?.status === "open",
+          kind,
+          operation,
+          found,
+        );
+      }
+      const [byId, childrenOf] = [group(operations, ({ id }) => id), group(operations, ({ parent }) => parent)];
+      for (const found of breaks) {
+        const [operation] = byId(found.gateway_operation);
+        const givenBack = childrenOf(operation?.parent).filter(({ status }) => status === "succeeded");
+        const isTrue =
+          found.cause === "over_refunded"
+            ? sum(givenBack, ({ amount }) => amount) > (byId(operation?.parent)[0]?.amount ?? Infinity)
+            : planted.some((each) => each.operation === operation?.id) ||
+              (lost && (operation?.decided ?? 0) > lost.from);
+        expect(isTrue, found, operation);
+      }
+    },
+    spoil: ({ evidence }) => ({ breaks: tamper(evidence.breaks, ({ cause }) => cause === "wrong_amount") }),
+  },
+  {
+    name: "A chargeback or returned payout is booked once, to its seller",
+    check(facts, expect) {
+      const { operations, lateFacts, journal, finals } = facts.evidence;
+      const entriesFor = group(journal, (entry) => entry.gateway_operation);
+      for (const fact of operations.filter(isLateFact)) {
+        const entries = entriesFor(fact.id);
+        const credited = sum(entries, (entry) => creditTo(entry, `seller:${fact.seller}:payable`));
+        const wasRefunded = facts.breaksOf(fact.id).some(({ cause }) => cause === "over_refunded");
+        const isBorne =
+          fact.type === "chargeback"
+            ? credited === -fact.amount || (wasRefunded && credited <= 0 && credited > -fact.amount)
+            : credited === fact.amount && finals[pathOf(fact) ?? ""]?.status === "returned";
+        expect(isBorne && lateFacts.filter((each) => each.gateway_operation === fact.id).length === 1, fact, entries);
+      }
+    },
+    spoil: ({ evidence }) => ({ lateFacts: evidence.lateFacts.slice(1) }),
+  },
+];

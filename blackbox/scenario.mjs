@@ -1,0 +1,22 @@
+// One scenario, in a process of its own. It sends its verdicts to run.mjs.
+import { mkdirSync, writeFileSync } from "node:fs";
+import { judge } from "./judge.mjs";
+import { Rig } from "./rig.mjs";
+import { Stage } from "./stage.mjs";
+import { isOk, isRefusal, isUnknown } from "./tools.mjs";
+
+const [name = "", seed = "", folder = ""] = process.argv.slice(2);
+// Exiting is what kills the nodes.
+for (const event of ["SIGINT", "SIGTERM", "disconnect"]) process.on(event, () => process.exit(1));
+mkdirSync(folder);
+const rig = new Rig(folder);
+const evidence = await new Stage(rig, name, Number(seed)).perform();
+rig.children.forEach((child) => child.kill("SIGKILL"));
+const verdicts = judge(evidence);
+if (verdicts.some(({ broken }) => broken > 0)) writeFileSync(`${folder}/evidence.json`, JSON.stringify(evidence));
+const { calls, finals, operations, breaks } = evidence;
+const [answered, refused, unknown] = [isOk, isRefusal, isUnknown].map((test) => calls.filter(test).length);
+const summary =
+  `${Object.keys(finals).length} payments saved; calls: ${answered} answered, ${refused} refused, ${unknown} unknown; ` +
+  `${operations.length} gateway operations; ${breaks.length} breaks`;
+process.send?.({ summary, verdicts }, () => process.exit(0));

@@ -1,0 +1,148 @@
+import { HEALTHY, SCENARIOS, faulty } from "./scenarios.mjs";
+import { Dice, group, isFinal, isOk, isRefusal, now, sleep, until } from "./tools.mjs";
+import { CURRENCIES, PLATFORM, Traffic, accountPath } from "./traffic.mjs";
+import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed } from "./witnesses.mjs";
+
+/** @import { Answer, Break, Entry, Event, Evidence, Script, Verb } from "./types.js" */
+
+export const SETTLE_MS = 60_000;
+const READERS = 48;
+
+/** Plays one scenario from the founding of its cluster to the last read, and gathers the evidence. */
+export class Stage {
+  /** @type {Script} */
+  script = { steps: [], runs: [], planted: [] };
+
+  /** @param {import("./rig.mjs").Rig} rig @param {string} name @param {number} seed */
+  constructor(rig, name, seed) {
+    this.rig = rig;
+    this.name = name;
+    this.seed = seed;
+    this.dice = new Dice(`${seed}/${name}`);
+    this.traffic = new Traffic(rig, `${seed}/${name}`);
+    /** @type {Follower<Entry>} */
+    this.journal = new Follower(rig, "/v1/journal", "entries");
+    /** @type {Follower<Event>} */
+    this.events = new Follower(rig, "/v1/events", "events");
+  }
+
+  /** A step that fails is a broken promise, and the scenario goes on. @param {string} name @param {() => Promise<unknown>} act */
+  step = async (name, act) => {
+    this.rig.log(`== ${name}`);
+    const problem = await act().then(() => undefined, String);
+    if (problem) this.rig.log(`FAILED: ${problem}`);
+    this.script.steps.push({ name, problem });
+  };
+
+  follow = () => [this.journal, this.events].forEach((follower) => follower.start());
+  stopFollowing = () => Promise.all([this.journal.stop(), this.events.stop()]);
+
+  /** What may have been saved, and wasn't known to be final at that time. @param {number} time */
+  unsettledAt(time) {
+    const callsOn = group(this.traffic.calls, ({ path }) => path);
+    return this.traffic.intents.filter(({ path }) => {
+      const calls = callsOn(path);
+      return !calls.every(isRefusal) && !calls.some((call) => call.done < time && isOk(call) && isFinal(call.answer));
+    });
+  }
+
+  /** @returns {Promise<Evidence>} */
+  async perform() {
+    const { rig, traffic, script, step } = this;
+    const scenario = SCENARIOS[this.name];
+    if (!scenario) throw new Error(`no scenario is called ${this.name}`);
+    await rig.found(scenario.nodes, scenario.relayed ?? false, this.seed);
+    const deliveries = await receiveWebhooks(rig);
+    await rig.gateway("PUT", "/sim/weather", faulty(0.02));
+    this.follow();
+    traffic.play();
+    await sleep(8000);
+    await scenario.play(this);
+    await rig.gateway("PUT", "/sim/weather", HEALTHY);
+    const healed = now();
+    await sleep(2000);
+    await traffic.finish(healed + SETTLE_MS);
+    await this.#awaitRuns();
+    const [finals, breaks] = await Promise.all([
+      this.#readEverything(),
+      this.#reconcile(),
+      step("`tpay verify` finds that the replicas agree", () => rig.tpay("verify")),
+    ]);
+    const [{ items: journal }, journalTail, eventTail, operations, feed, lateFacts] = await Promise.all([
+      new Follower(rig, "/v1/journal", "entries").toEnd(),
+      this.journal.toEnd(),
+      this.events.toEnd(),
+      gatewayOperations(rig),
+      settlementFeed(rig),
+      listAll(rig, "/v1/late-facts?limit=100", "late_facts"),
+    ]);
+    await step("webhooks catch up", () =>
+      until("every event is delivered", 65, async () => {
+        const delivered = new Set(deliveries.map(({ id }) => id));
+        return eventTail.items.every(({ id }) => delivered.has(id));
+      }),
+    );
+    script.steps.push({ name: "no process ends by itself", problem: rig.deaths.join() || undefined });
+    const { intents, calls } = traffic;
+    const witnessed = { journal, journalTail, eventTail, deliveries, operations, feed, breaks, lateFacts };
+    return { ...script, healed, intents, calls, finals, ...witnessed };
+  }
+
+  async #awaitRuns() {
+    const { rig, traffic } = this;
+    const sellers = new Set(traffic.intents.flatMap(({ body }) => body?.legs ?? []).map(({ seller }) => seller));
+    for (const run of this.script.runs) {
+      await this.step("a payout run ends", () =>
+        until(run.id, 30, async () => (run.summary = await rig.api("GET", `/v1/payout-runs/${run.id}`)).finished_at),
+      );
+      for (const seller of sellers) {
+        traffic.intents.push({ type: "payout", path: `/v1/sellers/${seller}/payouts/run-${run.id}`, seller });
+      }
+    }
+  }
+
+  /** Returns the breaks as they were found, and writes the open ones off. @returns {Promise<Break[]>} */
+  async #reconcile() {
+    const { rig } = this;
+    const isClean = await rig.tpay("reconcile").then(
+      () => true,
+      () => false,
+    );
+    const breaks = await listAll(rig, "/v1/reconciliation/breaks?status=all&limit=100", "breaks");
+    const open = breaks.filter(({ status }) => status === "open");
+    await this.step("`tpay reconcile` exits 0 exactly when no break is open", async () => {
+      if (isClean !== (open.length === 0)) throw new Error(`clean: ${isClean}, with ${open.length} open breaks`);
+      const resolution = { resolution: "write_off", note: "checked" };
+      await Promise.all(open.map(({ id }) => rig.api("POST", `/v1/reconciliation/breaks/${id}/resolve`, resolution)));
+      if (!isClean) await rig.tpay("reconcile");
+    });
+    const accounts = [...PLATFORM, "platform:suspense"].flatMap((name) =>
+      CURRENCIES.map((each) => accountPath(name, each)),
+    );
+    await Promise.all(accounts.map((path) => this.#read("balance", path)));
+    return breaks;
+  }
+
+  async #readEverything() {
+    /** @type {Record<string, Answer>} */
+    const finals = {};
+    const unread = this.traffic.intents.values();
+    const reader = async () => {
+      for (const { path } of unread) {
+        const call = await this.#read("get", path);
+        if (isOk(call)) finals[path] = call.answer;
+      }
+    };
+    await Promise.all(Array.from({ length: READERS }, reader));
+    this.rig.log("everything is read");
+    return finals;
+  }
+
+  /** @param {Verb} verb @param {string} path */
+  #read(verb, path) {
+    return until(`a read of ${path}`, 30, async () => {
+      const call = await this.traffic.call(verb, path);
+      return isOk(call) || call.status === 404 ? call : undefined;
+    });
+  }
+}

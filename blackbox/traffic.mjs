@@ -1,0 +1,177 @@
+import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.mjs";
+
+/** @import { Body, Call, Intent, Verb } from "./types.js" */
+
+const CHECKOUTS_PER_S = 110;
+const BUSY_SELLERS = 12;
+const QUIET_SELLERS = 3000;
+export const CURRENCIES = ["USD", "EUR"];
+export const PLATFORM = ["gateway:clearing", "platform:fees", "platform:tax", "platform:refunds_due"];
+/** @param {string} account @param {string} currency */
+export const accountPath = (account, currency) => `/v1/accounts/${account}?currency=${currency}`;
+
+/** Shoppers, sellers and readers. Every attempt goes to a random node, and into `calls` with its answer. */
+export class Traffic {
+  /** @type {Intent[]} */
+  intents = [];
+  /** @type {Call[]} */
+  calls = [];
+  /** @type {Set<Promise<unknown>>} */
+  clients = new Set();
+  arriving = true;
+  giveUpAt = Infinity;
+  arrivals = 0;
+
+  /** @param {import("./rig.mjs").Rig} rig @param {string} seed */
+  constructor(rig, seed) {
+    this.rig = rig;
+    this.seed = seed;
+  }
+
+  /** Arrivals keep to the clock, however slowly the cluster answers. */
+  async play() {
+    this.arriving = true;
+    for (const start = now(), before = this.arrivals; this.arriving; await sleep(10)) {
+      while (this.arriving && this.arrivals - before < ((now() - start) / 1000) * CHECKOUTS_PER_S) {
+        const number = this.arrivals++;
+        const dice = (/** @type {string} */ role) => new Dice(`${this.seed}/${role}/${number}`);
+        this.#spawn(this.#shop(`c${number}`, dice("shop")));
+        if (number % 2 === 0) this.#spawn(this.#readBalance(dice("read")));
+        if (number % 20 === 0) this.#spawn(this.call("trial", "/v1/trial-balance"));
+        if (number % 25 === 0) this.#spawn(this.#racePayouts(`p${number}`, dice("pay")));
+      }
+    }
+  }
+
+  /** Waits until every client has its final answer, or the time has come. @param {number} giveUpAt */
+  async finish(giveUpAt) {
+    this.arriving = false;
+    this.giveUpAt = giveUpAt;
+    while (this.clients.size > 0) await Promise.all(this.clients);
+    this.giveUpAt = Infinity;
+  }
+
+  /** After a restore, clients send again whatever may have been saved. @param {Intent[]} intents */
+  async resend(intents) {
+    const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
+    for (const { path, body } of intents) {
+      const again = async () => {
+        if (!isOk(await this.#insist("put", path, body))) return;
+        if (cancelled.has(path)) await this.#insist("cancel", path);
+        else if (body?.capture === "manual") await this.#insist("capture", path);
+        await this.#follow(path, new Dice(path));
+      };
+      this.#spawn(again());
+      await sleep(4);
+    }
+  }
+
+  /** @param {Verb} verb @param {string} path @param {Body} [body] @returns {Promise<Call>} */
+  async call(verb, path, body, waitS = 0) {
+    const isPost = verb === "cancel" || verb === "capture";
+    const target = path + (isPost ? `/${verb}` : "") + (waitS ? `?wait=${waitS}` : "");
+    const reply = await this.rig.attempt(isPost ? "POST" : body ? "PUT" : "GET", target, body, (waitS + 5) * 1000);
+    const call = { verb, path, ...reply };
+    this.calls.push(call);
+    return call;
+  }
+
+  /** @param {Promise<unknown>} client */
+  #spawn(client) {
+    this.clients.add(client);
+    client.then(() => this.clients.delete(client));
+  }
+
+  /** @param {string} id @param {Dice} dice */
+  async #shop(id, dice) {
+    const seller = () => (dice.chance(50) ? `busy${dice.below(BUSY_SELLERS)}` : `quiet${dice.below(QUIET_SELLERS)}`);
+    const legs = [...new Set(Array.from({ length: 1 + dice.below(4) }, seller))].map((seller) => {
+      const amount = 1 + dice.below(dice.chance(5) ? 10 : 9000);
+      return { seller, amount, fee: dice.below(1 + (amount >> 2)), tax: dice.below(1 + (amount >> 2)) };
+    });
+    const body = {
+      shopper: `u${dice.below(1e6)}`,
+      currency: dice.chance(75) ? "USD" : "EUR",
+      payment_method: dice.chance(3) ? "tok_decline_second_capture" : "tok_visa",
+      capture: dice.chance(12) ? "manual" : "automatic",
+      timeout_s: dice.chance(8) ? 1 + dice.below(3) : 900,
+      legs,
+    };
+    const path = `/v1/checkouts/${id}`;
+    if (!(await this.#create({ type: "checkout", path, body }, dice))) return;
+    if (dice.chance(3)) await this.call("clash", path, { ...body, shopper: "someone-else" });
+    /** @param {Verb} verb @param {number} withinMs */
+    const later = (verb, withinMs) => sleep(dice.below(withinMs)).then(() => this.#insist(verb, path));
+    await Promise.all([dice.chance(12) && later("cancel", 300), body.capture === "manual" && later("capture", 600)]);
+    const refunds = dice.chance(8);
+    if (!refunds || dice.chance(90)) await this.#follow(path, dice);
+    if (!refunds) return;
+    // Two parts that make the whole leg race a third, which is too much.
+    const { seller: refunded, amount } = dice.pick(legs);
+    const part = 1 + dice.below(amount);
+    const amounts = [part, amount - part, dice.chance(50) ? 1 + dice.below(amount) : 0].filter((each) => each > 0);
+    const racers = amounts.map((amount, index) => {
+      const body = { seller: refunded, amount };
+      return this.#see({ type: "refund", path: `${path}/refunds/r${index}`, body, seller: refunded, of: path });
+    });
+    await Promise.all([...racers, this.#follow(path, dice)]);
+  }
+
+  /** Three payouts at once, each for over half of the balance. @param {string} id @param {Dice} dice */
+  async #racePayouts(id, dice) {
+    const [seller, currency] = [`busy${dice.below(BUSY_SELLERS)}`, dice.pick(CURRENCIES)];
+    const { credits = 0, debits = 0 } = (await this.call("balance", accountPath(`seller:${seller}:payable`, currency)))
+      .answer;
+    const racers = ["a", "b", "c"].map((letter) => {
+      const amount = Math.max(1, Math.floor(((credits - debits) * (51 + dice.below(50))) / 100));
+      const path = `/v1/sellers/${seller}/payouts/${id}${letter}`;
+      return this.#see({ type: "payout", path, body: { currency, amount }, seller });
+    });
+    await Promise.all(racers);
+  }
+
+  /** @param {Dice} dice */
+  #readBalance(dice) {
+    const seller = `seller:busy${dice.below(BUSY_SELLERS)}:${dice.chance(80) ? "payable" : "in_transit"}`;
+    return this.call("balance", accountPath(dice.chance(30) ? dice.pick(PLATFORM) : seller, dice.pick(CURRENCIES)));
+  }
+
+  /** @param {Intent} intent */
+  async #see(intent) {
+    const dice = new Dice(this.seed + intent.path);
+    if (await this.#create(intent, dice)) await this.#follow(intent.path, dice);
+  }
+
+  /**
+   * Some clients send two copies at once. Half walk away from a refusal, which must then have saved nothing.
+   * @param {Intent} intent @param {Dice} dice
+   */
+  async #create(intent, dice) {
+    this.intents.push(intent);
+    const { path, body } = intent;
+    const [copies, walksAway, waitS] = [dice.chance(10) ? 2 : 1, dice.chance(50), dice.chance(15) ? 1 : 0];
+    const first = await Promise.all(Array.from({ length: copies }, () => this.call("put", path, body, waitS)));
+    if (first.some(isOk)) return true;
+    return !(walksAway && first.every(isRefusal)) && isOk(await this.#insist("put", path, body));
+  }
+
+  /** @param {Verb} verb @param {string} path @param {Body} [body] */
+  async #insist(verb, path, body) {
+    for (let pauseMs = 200; ; pauseMs = Math.min(2 * pauseMs, 3000)) {
+      const call = await this.call(verb, path, body);
+      if (!(isRefusal(call) || isUnknown(call)) || now() > this.giveUpAt) return call;
+      await sleep(pauseMs * (0.5 + Math.random()));
+    }
+  }
+
+  /** Reads until the resource is final, and sometimes once more at once. @param {string} path @param {Dice} dice */
+  async #follow(path, dice) {
+    const polls = new Dice(`${dice.name}/polls`);
+    for (let waitS = polls.below(2); now() < this.giveUpAt; waitS = polls.chance(25) ? 0 : 4) {
+      const call = await this.call("get", path, undefined, waitS);
+      if (call.status === 404 || (isOk(call) && isFinal(call.answer))) break;
+      if (!isOk(call)) await sleep(500 + polls.below(3000));
+    }
+    if (polls.chance(40)) await this.call("get", path);
+  }
+}

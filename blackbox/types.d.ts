@@ -1,0 +1,123 @@
+// What the check writes down. Times are milliseconds since the epoch.
+
+export type Leg = { seller: string; amount: number; fee: number; tax: number };
+
+/** The fields of a checkout, refund or payout, as it is asked for. */
+export type Body = {
+  currency?: string;
+  shopper?: string;
+  payment_method?: string;
+  capture?: string;
+  timeout_s?: number;
+  legs?: Leg[];
+  seller?: string;
+  amount?: number;
+};
+
+/** The fields that the check uses, of a resource, an account, a trial balance or a problem. */
+export type Answer = Body & {
+  status?: string;
+  version?: number;
+  reason?: string;
+  fee?: number;
+  tax?: number;
+  debits?: number;
+  credits?: number;
+  currencies?: { debits: number; credits: number }[];
+  code?: string;
+  retriable?: boolean;
+};
+
+/** The status is 0 if no answer came, and -1 if the request never left. */
+export type Reply<T = any> = { sent: number; done: number; status: number; answer: T; retryAfter: boolean };
+
+/** A `clash` is a used id with another meaning. */
+export type Verb = "put" | "get" | "cancel" | "capture" | "clash" | "balance" | "trial";
+export type Call = Reply<Answer> & { verb: Verb; path: string };
+
+/** A run's payout has no body, since no client asked for it. */
+export type Intent = {
+  type: "checkout" | "refund" | "payout";
+  path: string;
+  body?: Body;
+  seller?: string;
+  of?: string;
+};
+
+export type Posting = { account: string; debit: number; credit: number };
+export type Entry = {
+  id: string;
+  kind: string;
+  currency: string;
+  seller?: string;
+  checkout?: string;
+  refund?: string;
+  payout?: string;
+  gateway_operation?: string;
+  postings: Posting[];
+};
+export type Event = { id: string; type: string; data: Answer & { id: string; checkout?: string } };
+
+/** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */
+export type Tail<T> = { items: T[]; ends: { sent: number; count: number }[] };
+
+export type Operation = {
+  id: string;
+  type: string;
+  status: string;
+  amount: number;
+  currency: string;
+  parent?: string;
+  checkout?: string;
+  seller?: string;
+  payout?: string;
+  refund?: string;
+  decided: number;
+};
+export type Row = { id: string; type: string; currency: string; amount: number };
+export type Break = { id: string; status: string; cause: string; gateway_operation: string; resolution?: string };
+export type Tally = { count: number; amount: number };
+export type Run = {
+  id: string;
+  currency: string;
+  minimum: number;
+  started: number;
+  heldSeller: string;
+  summary: { status: string; pending: Tally; paid: Tally; declined: Tally };
+};
+
+/** What a scenario did and saw, besides the traffic. */
+export type Script = {
+  steps: { name: string; problem?: string }[];
+  runs: Run[];
+  planted: { kind: string; operation: string }[];
+  /** From the start of a backup until its restored cluster starts. */
+  lost?: { from: number; to: number };
+};
+
+export type Evidence = Script & {
+  healed: number;
+  intents: Intent[];
+  calls: Call[];
+  /** Each intent's resource at the end, by path. One that doesn't exist is left out. */
+  finals: Record<string, Answer>;
+  journal: Entry[];
+  journalTail: Tail<Entry>;
+  eventTail: Tail<Event>;
+  deliveries: { id: string; signed: boolean }[];
+  operations: Operation[];
+  feed: Row[];
+  breaks: Break[];
+  lateFacts: { gateway_operation: string }[];
+};
+
+export type Expect = (holds: unknown, ...context: unknown[]) => void;
+
+/** `spoil` falsifies a part of the evidence in a way that `check` must notice. */
+export type Pledge = {
+  name: string;
+  check(facts: import("./facts.mjs").Facts, expect: Expect): void;
+  spoil(facts: import("./facts.mjs").Facts): Partial<Evidence>;
+};
+
+export type Verdict = { name: string; checked: number; broken: number; examples: string[]; caught: boolean };
