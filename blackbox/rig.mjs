@@ -21,7 +21,7 @@ export class Rig {
   webhookPort = PORTS.webhook;
   env = {
     ...process.env,
-    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m",
+    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:TieredStopAtLevel=1",
     TPAY_KEY: "",
     TPAY_ADMIN_KEY: secret(),
     TPAY_CLUSTER_SECRET: secret(),
@@ -76,7 +76,7 @@ export class Rig {
       this.start(name);
     }
     await Promise.all(names.map((name) => this.answers(name, "/healthz")));
-    await this.tpay("init", "--nodes", `${count}`, "--timeout", "90");
+    await this.tpay("init", "--nodes", `${count}`, "--checkout-shards=6", "--ledger-shards=4", "--timeout=90");
     await this.whole();
   }
 

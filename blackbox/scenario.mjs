@@ -10,13 +10,15 @@ const [name = "", seed = "", folder = ""] = process.argv.slice(2);
 for (const event of ["SIGINT", "SIGTERM", "disconnect"]) process.on(event, () => process.exit(1));
 mkdirSync(folder);
 const rig = new Rig(folder);
-const evidence = await new Stage(rig, name, Number(seed)).perform();
+const stage = new Stage(rig, name, Number(seed));
+const evidence = await stage.perform();
 rig.children.forEach((child) => child.kill("SIGKILL"));
 const verdicts = judge(evidence);
 if (verdicts.some(({ broken }) => broken > 0)) writeFileSync(`${folder}/evidence.json`, JSON.stringify(evidence));
 const { calls, finals, operations, breaks } = evidence;
 const [answered, refused, unknown] = [isOk, isRefusal, isUnknown].map((test) => calls.filter(test).length);
 const summary =
+  `${stage.traffic.arrivals} shoppers (${stage.traffic.leftOut} left out); ` +
   `${Object.keys(finals).length} payments saved; calls: ${answered} answered, ${refused} refused, ${unknown} unknown; ` +
   `${operations.length} gateway operations; ${breaks.length} breaks`;
 process.send?.({ summary, verdicts }, () => process.exit(0));

@@ -3,6 +3,9 @@ import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.m
 /** @import { Body, Call, Intent, Verb } from "./types.js" */
 
 const CHECKOUTS_PER_S = 110;
+const RESENDS_PER_S = 200;
+/** Further arrivals are left out, or a starved machine would run out of sockets. */
+const MAX_OPEN_CLIENTS = 2500;
 const BUSY_SELLERS = 12;
 const QUIET_SELLERS = 3000;
 export const CURRENCIES = ["USD", "EUR"];
@@ -21,6 +24,7 @@ export class Traffic {
   arriving = true;
   giveUpAt = Infinity;
   arrivals = 0;
+  leftOut = 0;
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} seed */
   constructor(rig, seed) {
@@ -34,6 +38,10 @@ export class Traffic {
     for (const start = now(), before = this.arrivals; this.arriving; await sleep(10)) {
       while (this.arriving && this.arrivals - before < ((now() - start) / 1000) * CHECKOUTS_PER_S) {
         const number = this.arrivals++;
+        if (this.clients.size >= MAX_OPEN_CLIENTS) {
+          this.leftOut++;
+          continue;
+        }
         const dice = (/** @type {string} */ role) => new Dice(`${this.seed}/${role}/${number}`);
         this.#spawn(this.#shop(`c${number}`, dice("shop")));
         if (number % 2 === 0) this.#spawn(this.#readBalance(dice("read")));
@@ -54,7 +62,8 @@ export class Traffic {
   /** After a restore, clients send again whatever may have been saved. @param {Intent[]} intents */
   async resend(intents) {
     const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
-    for (const { path, body } of intents) {
+    const start = now();
+    for (const [index, { path, body }] of intents.entries()) {
       const again = async () => {
         if (!isOk(await this.#insist("put", path, body))) return;
         if (cancelled.has(path)) await this.#insist("cancel", path);
@@ -62,7 +71,7 @@ export class Traffic {
         await this.#follow(path, new Dice(path));
       };
       this.#spawn(again());
-      await sleep(4);
+      while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
     }
   }
 

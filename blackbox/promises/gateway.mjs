@@ -20,7 +20,7 @@ const CAUSES = {
 /** @param {Operation} operation */
 const isLateFact = ({ type }) => type === "chargeback" || type === "payout_return";
 /** @param {Operation} operation */
-const isCapture = ({ type, status, checkout }) => type === "capture" && status === "succeeded" && checkout;
+const isCapture = ({ type, status }) => type === "capture" && status === "succeeded";
 
 /** @param {Facts} facts @param {string} path @param {Answer} final */
 function checkoutIsTrue(facts, path, { status, currency, legs = [], capture }) {
@@ -49,10 +49,8 @@ export const GATEWAY_PROMISES = [
     name: "2 Money moves at most once, and only when asked for",
     check({ evidence }, expect) {
       const known = new Set(evidence.intents.map(({ path }) => path));
-      const phantoms = evidence.planted.filter(({ kind }) => kind === "extra").map(({ operation }) => operation);
       const moves = evidence.operations.filter(
-        (each) =>
-          each.status === "succeeded" && each.type !== "void" && !isLateFact(each) && !phantoms.includes(each.id),
+        (each) => each.status === "succeeded" && each.type !== "void" && !isLateFact(each),
       );
       for (const same of group(moves, (each) => `${pathOf(each)} ${each.type} ${each.seller}`).all.values()) {
         expect(same.length === 1 && same.every((each) => known.has(pathOf(each) ?? "")), same);
@@ -127,7 +125,7 @@ export const GATEWAY_PROMISES = [
         const isTrue =
           found.cause === "over_refunded"
             ? sum(givenBack, ({ amount }) => amount) > (byId(operation?.parent)[0]?.amount ?? Infinity)
-            : planted.some((each) => each.operation === operation?.id) ||
+            : planted.some((each) => each.operation === found.gateway_operation) ||
               (lost && (operation?.decided ?? 0) > lost.from);
         expect(isTrue, found, operation);
       }

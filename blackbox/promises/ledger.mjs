@@ -70,10 +70,19 @@ function entriesDue(facts, { path, type, final, seller = "", of }) {
 /** Each account's postings, with the times between which they were posted. @param {Facts} facts */
 function postingsByAccount(facts) {
   const postings = facts.evidence.journal.flatMap((entry) => {
-    const within = facts.postedWithin(entry);
-    return entry.postings.map((posting) => ({ ...posting, ...within, entry }));
+    const { earliest, latest } = facts.postedWithin(entry);
+    return entry.postings.map(({ account, debit, credit }) => ({ account, debit, credit, earliest, latest, entry }));
   });
   return group(postings, ({ account, entry }) => accountPath(account, entry.currency));
+}
+
+/** @param {[time: number, amount: number][]} amounts @returns {(time: number) => number} */
+function totalBefore(amounts) {
+  const sorted = amounts.toSorted(([one], [other]) => one - other);
+  let total = 0;
+  const totals = sorted.map(([, amount]) => (total += amount));
+  const times = Float64Array.from(sorted, ([time]) => time);
+  return (time) => totals[times.findLastIndex((each) => each < time)] ?? 0;
 }
 
 /** Each reservation for a payout, with the payable balance that it left. @param {Entry[]} journal */
@@ -124,14 +133,16 @@ export const LEDGER_PROMISES = [
     check(facts, expect) {
       const postingsOn = postingsByAccount(facts);
       const reads = facts.calls.filter((call) => call.verb === "balance" && isOk(call));
-      for (const read of reads) {
-        const earlier = facts.callsOn(read.path).filter((call) => isOk(call) && call.done < read.sent);
+      for (const [path, own] of group(reads, ({ path }) => path).all) {
         for (const side of /** @type {const} */ (["debit", "credit"])) {
-          const acknowledged = sum(postingsOn(read.path), (each) => (each.latest < read.sent ? each[side] : 0));
-          const least = Math.max(acknowledged, ...earlier.map(({ answer }) => answer[`${side}s`] ?? 0));
-          const most = sum(postingsOn(read.path), (each) => (each.earliest < read.done ? each[side] : 0));
-          const shown = read.answer[`${side}s`] ?? NaN;
-          expect(least <= shown && shown <= most, read, { side, least, most });
+          const acknowledgedBy = totalBefore(postingsOn(path).map((each) => [each.latest, each[side]]));
+          const possibleBy = totalBefore(postingsOn(path).map((each) => [each.earliest, each[side]]));
+          const seen = own.map((read) => ({ read, done: read.done, shown: read.answer[`${side}s`] ?? NaN }));
+          for (const { read, shown } of seen) {
+            const before = seen.reduce((most, each) => (each.done < read.sent ? Math.max(most, each.shown) : most), 0);
+            const [least, most] = [Math.max(before, acknowledgedBy(read.sent)), possibleBy(read.done)];
+            expect(least <= shown && shown <= most, read, { side, least, most });
+          }
         }
       }
     },
