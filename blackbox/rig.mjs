@@ -60,7 +60,7 @@ export class Rig {
   /** @param {number} count @param {boolean} relayed @param {number} seed */
   async found(count, relayed, seed) {
     const names = Array.from({ length: count }, (_, index) => `n${index + 1}`);
-    if (relayed) this.relays = new Relays(() => [...this.nodes].map(([name, { pid }]) => ({ name, pid })));
+    if (relayed) this.relays = new Relays(this.host);
     const listen = `${this.host}:${PORTS.gateway}`;
     this.#serve("gateway", [
       "gateway",
@@ -72,7 +72,7 @@ export class Rig {
       names.map(this.url).join(),
     ]);
     for (const name of names) {
-      this.relays?.open(name, this.host, this.port(name, "relay"), this.port(name, "listen"));
+      this.relays?.tell({ open: { to: name, port: this.port(name, "relay"), targetPort: this.port(name, "listen") } });
       this.start(name);
     }
     await Promise.all(names.map((name) => this.answers(name, "/healthz")));
@@ -93,6 +93,7 @@ export class Rig {
       gateway: this.gatewayUrl,
     };
     this.nodes.set(name, this.#serve(name, ["node", ...Object.entries(flags).map(([flag, is]) => `--${flag}=${is}`)]));
+    this.relays?.tell({ started: [name, this.nodes.get(name)?.pid ?? 0] });
   }
 
   /** @param {string} name @param {NodeJS.Signals} signal */

@@ -1,5 +1,5 @@
 // What is done to each cluster while the traffic runs and the gateway misbehaves.
-import { cp, rm } from "node:fs/promises";
+import { cpSync, rmSync } from "node:fs";
 import { isRefusal, now, sleep, until } from "./tools.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
@@ -39,19 +39,19 @@ async function crashes(stage) {
     await rig.gateway("PUT", "/sim/weather", faulty(0.06));
     rig.signal(frozen, "SIGSTOP");
     await sleep(5000);
-    await cp(`${rig.dataFolder}/${frozen}`, oldCopy, { recursive: true });
+    cpSync(`${rig.dataFolder}/${frozen}`, oldCopy, { recursive: true });
     rig.signal(frozen, "SIGCONT");
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     await rig.whole();
   });
   await step("a node comes back with an empty disk", async () => {
-    await bounce(stage, wiped, () => rm(`${rig.dataFolder}/${wiped}`, { recursive: true }));
+    await bounce(stage, wiped, async () => rmSync(`${rig.dataFolder}/${wiped}`, { recursive: true }));
     await rig.whole();
   });
   await step("a node comes back with an old disk", async () => {
     await bounce(stage, frozen, async () => {
-      await rm(`${rig.dataFolder}/${frozen}`, { recursive: true });
-      await cp(oldCopy, `${rig.dataFolder}/${frozen}`, { recursive: true });
+      rmSync(`${rig.dataFolder}/${frozen}`, { recursive: true });
+      cpSync(oldCopy, `${rig.dataFolder}/${frozen}`, { recursive: true });
     });
     await rig.whole();
   });
@@ -63,7 +63,7 @@ async function crashes(stage) {
 
 /** @param {Stage} stage */
 async function partitions({ rig, dice, step, traffic }) {
-  /** @type {Record<string, (victim: string, other: string) => import("./relays.mjs").Cut>} */
+  /** @type {Record<string, (victim: string, other: string) => (from: string, to: string) => boolean>} */
   const shapes = {
     "a node hears nobody": (victim) => (_, to) => to === victim,
     "nobody hears a node": (victim) => (from) => from === victim,
@@ -75,13 +75,16 @@ async function partitions({ rig, dice, step, traffic }) {
       const { relays } = rig;
       if (!relays) throw new Error("this cluster has no relays");
       const victim = dice.pick(rig.names());
-      const [held, from] = [relays.heldFlows, now() + 3000];
+      const from = now() + 3000;
       rig.log(`the victim is ${victim}`);
-      relays.cut(shape(victim, dice.pick(rig.names().filter((other) => other !== victim))));
+      const isCut = shape(victim, dice.pick(rig.names().filter((other) => other !== victim)));
+      const links = rig
+        .names()
+        .flatMap((from) => rig.names().map((to) => /** @type {[string, string]} */ ([from, to])));
+      await relays.cut(links.filter((link) => isCut(...link)));
       await sleep(8000);
       const taken = traffic.calls.some((call) => call.verb === "put" && call.status === 202 && call.sent > from);
-      relays.cut(() => false);
-      if (relays.heldFlows === held) throw new Error("the cut held nothing back");
+      if ((await relays.cut([])) === 0) throw new Error("the cut held nothing back");
       if (!taken) throw new Error("no write was accepted");
       await sleep(3000);
     });
@@ -138,7 +141,7 @@ async function draining(stage) {
     await rig.tpay("cluster", "remove", leaver);
     await rig.kill(leaver);
     rig.nodes.delete(leaver);
-    await rm(`${rig.dataFolder}/${leaver}`, { recursive: true });
+    rmSync(`${rig.dataFolder}/${leaver}`, { recursive: true });
     await rig.whole();
   });
 }

@@ -4,8 +4,9 @@ import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.m
 
 const CHECKOUTS_PER_S = 110;
 const RESENDS_PER_S = 200;
-/** Further arrivals are left out, or a starved machine would run out of sockets. */
+/** Arrivals past either limit are left out and counted, or on a starved machine the check would choke itself. */
 const MAX_OPEN_CLIENTS = 2500;
+const MAX_LATE_MS = 150;
 const BUSY_SELLERS = 12;
 const QUIET_SELLERS = 3000;
 export const CURRENCIES = ["USD", "EUR"];
@@ -32,13 +33,14 @@ export class Traffic {
     this.seed = seed;
   }
 
-  /** Arrivals keep to the clock, however slowly the cluster answers. */
+  /** Arrivals keep to the clock, and do not wait for answers. */
   async play() {
     this.arriving = true;
     for (const start = now(), before = this.arrivals; this.arriving; await sleep(10)) {
       while (this.arriving && this.arrivals - before < ((now() - start) / 1000) * CHECKOUTS_PER_S) {
         const number = this.arrivals++;
-        if (this.clients.size >= MAX_OPEN_CLIENTS) {
+        const lateMs = now() - start - ((number - before) * 1000) / CHECKOUTS_PER_S;
+        if (lateMs > MAX_LATE_MS || this.clients.size >= MAX_OPEN_CLIENTS) {
           this.leftOut++;
           continue;
         }
