@@ -13,8 +13,8 @@ const rig = new Rig(folder);
 const stage = new Stage(rig, name, Number(seed));
 const evidence = await stage.perform();
 rig.children.forEach((child) => child.kill("SIGKILL"));
+writeFileSync(`${folder}/evidence.json`, JSON.stringify(evidence));
 const verdicts = judge(evidence);
-if (verdicts.some(({ broken }) => broken > 0)) writeFileSync(`${folder}/evidence.json`, JSON.stringify(evidence));
 const { calls, finals, operations, breaks } = evidence;
 const [answered, refused, unknown] = [isOk, isRefusal, isUnknown].map((test) => calls.filter(test).length);
 const summary =
