@@ -49,4 +49,5 @@ That suite's first version failed at seed 24: the overview showed an open checko
 630 ms old, within the second for which an overview is reused. The check now lets that time pass first.
 
 The suite also caught a later change. Captures that succeed came to be held back and committed together, and the timeline
-showed them as open with nobody working on them. It now shows them as answered and about to be saved.
+showed them as open with nobody working on them. The first fix showed any call that the driver didn't know as being saved,
+which hid exactly what the check looks for. The driver now keeps a held success until it is committed.

@@ -48,6 +48,9 @@ plant tax-remitted-twice finance finance/Remittances 'remitted.add(BigInteger.va
 plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 
+# The console.
+plant call-not-driven console gateway/Driver 'if (group.add(outcome)) {' 'open.remove(outcome.ref()); if (group.add(outcome)) {'
+
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
 plant no-search-first restore gateway/Driver 'mayBeForgotten(call.ref()) ?' 'false ?'

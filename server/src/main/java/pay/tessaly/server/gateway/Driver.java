@@ -16,7 +16,6 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
-import pay.tessaly.server.metrics.Meters.CallResult;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class Driver {
@@ -111,7 +110,8 @@ public final class Driver {
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
         Resolution resolution = open.remove(ref);
-        if (resolution != null) {
+        // One that is over is a success that its group held back.
+        if (resolution != null && !resolution.isOver()) {
             stopGathering(resolution);
             resolution.end(true);
         }
@@ -121,12 +121,8 @@ public final class Driver {
         open.values().forEach(resolution -> action.accept(resolution.call()));
     }
 
-    /** For a call that its saga has open. One that is no longer driven is a success that its group has yet to commit. */
-    public CallProgress progress(OperationRef ref) {
-        Resolution resolution = open.get(ref);
-        return resolution != null
-                ? resolution.progress()
-                : new CallProgress(ref, CallProgress.Activity.SAVING, 1, CallResult.SUCCEEDED, false, 0);
+    public Optional<CallProgress> progress(OperationRef ref) {
+        return Optional.ofNullable(open.get(ref)).map(Resolution::progress);
     }
 
     /** Ends an open call's pause, if it is in one. */
@@ -138,7 +134,6 @@ public final class Driver {
     void report(Resolution resolution, Outcome outcome) {
         CaptureGroup group = resolution.group;
         if (group != null && group.isGathering() && outcome.result() == Outcome.Result.SUCCEEDED) {
-            open.remove(outcome.ref());
             resolution.end(true);
             if (group.add(outcome)) {
                 group.release(this::commit);

@@ -93,7 +93,7 @@ public final class Inspector {
 
     private Inspection inspect(Checkout checkout) {
         List<CallProgress> calls = new ArrayList<>();
-        checkout.forEachOpenCall(call -> calls.add(driver.progress(call.ref())));
+        checkout.forEachOpenCall(call -> driver.progress(call.ref()).ifPresent(calls::add));
         return new Inspection(checkout, calls);
     }
 }
