@@ -223,6 +223,7 @@ public final class Restores implements Scenario {
         return all("/v1/reconciliation/breaks", "breaks");
     }
 
+    /** The journal always gives a cursor, and says whether there is more. The breaks give one only if there is. */
     private List<JsonNode> all(String path, String field) {
         List<JsonNode> items = new ArrayList<>();
         String after = "";
@@ -230,7 +231,7 @@ public final class Restores implements Scenario {
             JsonNode page = client.get(path + "?limit=1000&after=" + after);
             page.path(field).forEach(items::add);
             after = page.path("next").asString("");
-            more = page.path("more").asBoolean(page.has("next"));
+            more = page.has("more") ? page.path("more").asBoolean() : page.has("next");
         }
         return items;
     }

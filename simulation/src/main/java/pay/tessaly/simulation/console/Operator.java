@@ -13,8 +13,8 @@ import tools.jackson.databind.JsonNode;
 public final class Operator implements Scenario {
     private static final String OPEN = "/v1/stuck-checkouts?for_s=0";
 
-    /** An overview is reused for a second, and one that is being gathered takes up to two. */
-    private static final long OVERVIEW_AGE_MS = 3000;
+    /** An overview is reused for a second after its survey, which waits 400 ms on each of two levels at most. */
+    private static final long OVERVIEW_AGE_MS = 1000 + 2 * 400;
 
     /** A leader that is unsure of its lease puts every call off by this much. */
     private static final long LEASE_WAIT_MS = 25;
@@ -74,13 +74,13 @@ public final class Operator implements Scenario {
     @Override
     public void inspect() {
         world.time().passUntil(world::isReady, 60_000);
-        world.time().passMs(OVERVIEW_AGE_MS);
         JsonNode stuck = world.client().get(OPEN);
-        Violation.unless(stuck.path("total").asLong() == 0, "checkouts are stuck after all is final: %s", stuck);
+        Violation.unless(stuck.path("total").asLong(-1) == 0, "checkouts are stuck after all is final: %s", stuck);
+        world.time().passMs(OVERVIEW_AGE_MS);
         JsonNode overview = world.client().get("/v1/overview");
         Violation.unless(
-                overview.at("/checkouts/open").asLong() == 0
-                        && overview.at("/unknown_outcomes/count").asLong() == 0,
+                overview.at("/checkouts/open").asLong(-1) == 0
+                        && overview.at("/unknown_outcomes/count").asLong(-1) == 0,
                 "the overview shows open work after all is final: %s",
                 overview);
     }
