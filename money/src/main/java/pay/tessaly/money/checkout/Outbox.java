@@ -46,10 +46,10 @@ public final class Outbox implements Encodable {
         }
     }
 
-    /** The next entries for a ledger shard, leaving out those up to number {@code after}. There may be none. */
-    public LedgerCommand.Post next(int source, int ledgerShard, long after, int maxEntries) {
+    /** The next entries for a ledger shard, after those that are posted or sent already. There may be none. */
+    public LedgerCommand.Post next(int source, int ledgerShard, long postedUpTo, long sentUpTo, int maxEntries) {
         Backlog queue = queues.get(ledgerShard);
-        long from = Math.max(after, queue.acknowledged);
+        long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
         List<Entry> batch = new ArrayList<>();
         long number = queue.acknowledged;
         for (Iterator<Entry> each = queue.entries.iterator(); each.hasNext() && batch.size() < maxEntries; number++) {
@@ -58,7 +58,7 @@ public final class Outbox implements Encodable {
                 batch.add(entry);
             }
         }
-        return new LedgerCommand.Post(source, from, batch);
+        return new LedgerCommand.Post(source, postedUpTo, from, batch);
     }
 
     public boolean holds(Predicate<Entry> which) {

@@ -1,5 +1,6 @@
 package pay.tessaly.money.saga;
 
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
@@ -10,5 +11,11 @@ public interface Reply {
 
     static Reply of(Encodable value) {
         return out -> value.write(out.choice(Verdict.OK));
+    }
+
+    /** Moves past the verdict of a reply that is always {@code OK}, to its value. */
+    static Decoder valueOf(Decoder reply) {
+        reply.choice(Verdict.ALL);
+        return reply;
     }
 }

@@ -55,7 +55,7 @@ final class Shop implements Effects {
     }
 
     LedgerCommand.Post outbox(int maxEntries) {
-        return orchestrator.outbox().next(0, 0, 0, maxEntries);
+        return orchestrator.outbox().next(0, 0, 0, 0, maxEntries);
     }
 
     /** Returns the ledger's acknowledgement. */

@@ -15,6 +15,7 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.survey.Survey;
 import pay.tessaly.cluster.survey.Topic;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Inspection;
@@ -103,12 +104,11 @@ final class CheckoutLists implements Topic<CheckoutLists.Found> {
                                 query,
                                 0,
                                 answer -> then.accept(
-                                        answer instanceof Answer.Ok ok ? ofShard(shard, ok.body()) : nothing())))
+                                        answer instanceof Answer.Ok ok ? ofShard(shard, Reply.valueOf(ok.body())) : nothing())))
                 .toList();
     }
 
     private static Found ofShard(int shard, Decoder answer) {
-        answer.choice(Verdict.ALL);
         return new Found(Map.of(shard, answer.count()), answer.list(Inspection::read));
     }
 

@@ -18,6 +18,7 @@ import pay.tessaly.money.ledger.Account;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Totals;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
 import pay.tessaly.server.json.Json;
@@ -113,7 +114,7 @@ final class Overview {
         for (Shard shard : shards) {
             lane.router().read(shard.id(), new Query.ShardTotals(), 0, answer -> {
                 if (answer instanceof Answer.Ok ok) {
-                    balanced.add(balances(ok.body()));
+                    balanced.add(balances(Reply.valueOf(ok.body())));
                 }
                 if (balanced.size() == shards.size()) {
                     tell.run();
@@ -123,7 +124,6 @@ final class Overview {
     }
 
     private static boolean balances(Decoder answer) {
-        answer.choice(Verdict.ALL);
         Map<String, Totals> byCurrency = new HashMap<>();
         Journal.addTotals(answer, byCurrency);
         return byCurrency.values().stream()

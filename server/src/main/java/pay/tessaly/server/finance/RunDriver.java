@@ -18,6 +18,7 @@ import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
 
@@ -140,9 +141,7 @@ public final class RunDriver {
         int[] unanswered = {shards.size()};
         shards.forEach(shard -> call.accept(shard, answer -> {
             if (answer instanceof Answer.Ok ok) {
-                Decoder body = ok.body();
-                body.choice(Verdict.ALL);
-                bodies.add(body);
+                bodies.add(Reply.valueOf(ok.body()));
             }
             asking = --unanswered[0] > 0;
             if (bodies.size() == shards.size() && !ended) {

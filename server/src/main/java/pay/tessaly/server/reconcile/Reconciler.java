@@ -15,6 +15,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.shard.Kinds;
@@ -87,9 +88,7 @@ final class Reconciler implements Annex.Duty {
             long nowMs = lane.loop().nowMs();
             cursor.dueMs = nowMs + POLL_AT_END_MS;
             if (answer instanceof Answer.Ok ok && !ended) {
-                Decoder body = ok.body();
-                body.choice(Verdict.ALL);
-                FeedSlice slice = FeedSlice.read(body);
+                FeedSlice slice = FeedSlice.read(Reply.valueOf(ok.body()));
                 if (slice.endAgeMs() == FeedSlice.NOT_AT_END && slice.problem().isEmpty()) {
                     cursor.dueMs = slice.lastSeq() > cursor.fetchedSeq ? nowMs : nowMs + POLL_BEHIND_MS;
                 }

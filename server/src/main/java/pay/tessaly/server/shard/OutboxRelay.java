@@ -9,6 +9,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.backup.Cuts;
 
 /**
@@ -17,12 +18,12 @@ import pay.tessaly.server.backup.Cuts;
  */
 final class OutboxRelay {
     private static final int MAX_BATCH_ENTRIES = 2000;
-
     private static final int MAX_IN_FLIGHT = 3;
 
     private final Site site;
     private final Leader leader;
     private final Outbox outbox;
+    private final Cuts cuts;
     private final int[] inFlight;
     private final long[] sentUpTo;
 
@@ -32,16 +33,14 @@ final class OutboxRelay {
     /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
     private final long[] droppedUpTo;
 
-    private final Cuts cuts;
     private boolean pushDue;
     private boolean ended;
 
     OutboxRelay(Site site, Leader leader, Outbox outbox, Cuts cuts) {
-        this.cuts = cuts;
-
         this.site = site;
         this.leader = leader;
         this.outbox = outbox;
+        this.cuts = cuts;
         inFlight = new int[outbox.ledgerShards()];
         sentUpTo = new long[outbox.ledgerShards()];
         postedUpTo = IntStream.range(0, inFlight.length)
@@ -68,10 +67,7 @@ final class OutboxRelay {
             return;
         }
         LedgerCommand.Post batch = outbox.next(
-                site.shard().index(),
-                ledgerShard,
-                Math.max(sentUpTo[ledgerShard], postedUpTo[ledgerShard]),
-                MAX_BATCH_ENTRIES);
+                site.shard().index(), ledgerShard, postedUpTo[ledgerShard], sentUpTo[ledgerShard], MAX_BATCH_ENTRIES);
         if (batch.entries().isEmpty()) {
             return;
         }
@@ -80,13 +76,12 @@ final class OutboxRelay {
         inFlight[ledgerShard]++;
         sentUpTo[ledgerShard] = end;
         Shard ledger = site.lane().view().placement().shards(Kinds.LEDGER).get(ledgerShard);
-        var post = new LedgerCommand.Post(batch.source(), postedUpTo[ledgerShard], batch.after(), batch.entries());
-        site.lane().router().write(ledger.id(), post, answer -> onAnswer(answer, ledgerShard, end));
+        site.lane().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end));
     }
 
     private void onAnswer(Answer answer, int ledgerShard, long end) {
         inFlight[ledgerShard]--;
-        if (!ended && answer instanceof Answer.Ok ok && markOf(ok.body()) >= end) {
+        if (!ended && answer instanceof Answer.Ok ok && Reply.valueOf(ok.body()).number() >= end) {
             postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
             dropPosted(ledgerShard);
             push(ledgerShard);
@@ -94,11 +89,6 @@ final class OutboxRelay {
             // The next push starts again from what is known to be posted.
             sentUpTo[ledgerShard] = postedUpTo[ledgerShard];
         }
-    }
-
-    private static long markOf(Decoder answer) {
-        answer.choice(Verdict.ALL);
-        return answer.number();
     }
 
     void dropPosted() {
