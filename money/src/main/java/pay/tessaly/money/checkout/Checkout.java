@@ -26,6 +26,7 @@ import pay.tessaly.money.saga.Verdict;
 public final class Checkout implements Saga {
     private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
 
+    /** A gateway that authorized within this will capture as soon, so packing the checkout would be wasted. */
     private static final long QUICK_GATEWAY_MS = 150;
 
     public enum Phase {
@@ -210,7 +211,6 @@ public final class Checkout implements Saga {
 
     @Override
     public boolean mayBePacked() {
-        // A gateway that authorized at once will capture at once too.
         return unposted == 0 && (phase != Phase.CAPTURING || changedAtMs - createdAtMs > QUICK_GATEWAY_MS);
     }
 

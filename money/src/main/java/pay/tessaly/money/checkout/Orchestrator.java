@@ -146,10 +146,6 @@ public final class Orchestrator implements Book {
         return refund;
     }
 
-    public Collection<Checkout> openCheckouts() {
-        return checkouts.open();
-    }
-
     public List<String> overdueCheckouts(long nowMs) {
         return checkouts.due(nowMs);
     }
@@ -159,7 +155,7 @@ public final class Orchestrator implements Book {
         return checkouts.active().filter(checkout -> checkout.phase() == Checkout.Phase.POSTING);
     }
 
-    /** All that wait for the ledger are among them. */
+    /** The open checkouts that cost nothing to look at. All that wait for the ledger are among them. */
     public Stream<Checkout> unpackedCheckouts() {
         return checkouts.active();
     }

@@ -11,7 +11,6 @@ import pay.tessaly.server.metrics.Meters;
 
 /** Finds a request's route, checks its key, and runs it. */
 public final class Api {
-
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;

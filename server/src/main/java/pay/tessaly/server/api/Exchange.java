@@ -44,11 +44,11 @@ public final class Exchange {
     private boolean answered;
 
     Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log) {
-        this.log = log;
-        startedMs = lane.loop().nowMs();
         this.lane = lane;
         this.request = request;
         this.respond = respond;
+        this.log = log;
+        startedMs = lane.loop().nowMs();
         target = new Target(request.target());
     }
 

@@ -45,6 +45,11 @@ final class Ledgers {
         exchange.write(shard, new LedgerCommand.OfFinance(command), then);
     }
 
+    static void askHome(Exchange exchange, FinanceQuery query, Consumer<Decoder> then) {
+        ask(exchange, home(exchange), query, then);
+    }
+
+    /** The shard that keeps what belongs to no one seller. */
     static Shard home(Exchange exchange) {
         return exchange.placement().shards(Kinds.LEDGER).get(Finance.HOME);
     }

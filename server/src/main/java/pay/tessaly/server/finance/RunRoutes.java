@@ -57,7 +57,7 @@ public final class RunRoutes {
     }
 
     private static void read(Exchange exchange) {
-        Ledgers.ask(exchange, Ledgers.home(exchange), Subject.RUN.of(exchange.id(3, "id")), answer -> {
+        Ledgers.askHome(exchange, Subject.RUN.of(exchange.id(3, "id")), answer -> {
             Run run = Run.read(answer);
             if (run.isFinal()) {
                 exchange.json(200, json -> show(run, json));
@@ -81,9 +81,7 @@ public final class RunRoutes {
     }
 
     private static void list(Exchange exchange) {
-        Ledgers.ask(
-                exchange,
-                Ledgers.home(exchange),
+        Ledgers.askHome(exchange,
                 Subject.RUNS.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
                 page -> Ledgers.showPage(exchange, "runs", page, Run::read, RunRoutes::show));
     }
@@ -131,17 +129,13 @@ public final class RunRoutes {
     }
 
     private static void readSchedule(Exchange exchange) {
-        Ledgers.ask(
-                exchange,
-                Ledgers.home(exchange),
+        Ledgers.askHome(exchange,
                 Subject.SCHEDULE.of(exchange.id(3, "id")),
                 answer -> showSchedule(exchange, answer));
     }
 
     private static void listSchedules(Exchange exchange) {
-        Ledgers.ask(
-                exchange,
-                Ledgers.home(exchange),
+        Ledgers.askHome(exchange,
                 Subject.SCHEDULES.of(""),
                 answer -> exchange.json(
                         200,

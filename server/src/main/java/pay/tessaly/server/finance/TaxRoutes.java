@@ -60,17 +60,13 @@ public final class TaxRoutes {
     }
 
     private static void read(Exchange exchange) {
-        Ledgers.ask(
-                exchange,
-                Ledgers.home(exchange),
+        Ledgers.askHome(exchange,
                 Subject.REMITTANCE.of(exchange.id(3, "id")),
                 answer -> answer(exchange, answer));
     }
 
     private static void list(Exchange exchange) {
-        Ledgers.ask(
-                exchange,
-                Ledgers.home(exchange),
+        Ledgers.askHome(exchange,
                 Subject.REMITTANCES.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
                 page -> Ledgers.showPage(exchange, "remittances", page, Remittance::read, TaxRoutes::show));
     }

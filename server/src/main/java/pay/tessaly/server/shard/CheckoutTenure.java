@@ -22,6 +22,7 @@ final class CheckoutTenure extends BookTenure {
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
     private static final long EXPIRE_EVERY_MS = 1000;
 
+    /** How long a restored shard's new leader times nothing out. */
     private static final long CATCH_UP_MS = 30_000;
 
     private final Orchestrator orchestrator;
@@ -35,7 +36,6 @@ final class CheckoutTenure extends BookTenure {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
-
         startedMs = site.lane().loop().nowMs();
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         stopMeasuring = site.desk().meters().watch(this::measure);
