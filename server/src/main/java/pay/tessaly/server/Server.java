@@ -79,39 +79,16 @@ public final class Server {
             IntFunction<List<HttpGateway.Endpoint>> endpoints,
             Receiver.Factory receivers,
             List<Route> sandbox) {
-        this.receivers = receivers;
         this.config = config;
         this.endpoints = endpoints;
+        this.receivers = receivers;
         meters = new NodeMeters(host);
         node = new Node(
                 config.node(),
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
-
-        routes = new ArrayList<>(PaymentRoutes.ALL);
-        CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
-        routes.add(new CallbackRoute(callbackSecrets).route());
-        routes.add(callbackSecrets.route());
-        routes.addAll(KeyRoutes.ALL);
-        routes.addAll(IntakeRoutes.ALL);
-        routes.addAll(BackupRoutes.ALL);
-        routes.addAll(Restored.ROUTES);
-        routes.addAll(BalanceRoutes.ALL);
-        routes.addAll(StatementRoutes.ALL);
-        routes.addAll(RunRoutes.ALL);
-        routes.addAll(HoldRoutes.ALL);
-        routes.addAll(TaxRoutes.ALL);
-        routes.addAll(AdjustmentRoutes.ALL);
-        routes.add(VerifyRoute.ROUTE);
-        routes.add(JournalExport.ROUTE);
-        routes.addAll(new NodeRoutes(node, meters).routes());
-        routes.addAll(new ClusterRoutes(node).routes());
-        routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
-        routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
-        routes.addAll(BreakRoutes.ALL);
-        routes.addAll(new WebhookRoutes(config.seal()).routes());
-        routes.add(OpenApi.route(routes));
+        routes = Routes.of(config, node, meters, sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 
@@ -144,7 +121,7 @@ public final class Server {
     }
 
     public List<Route> routes() {
-        return List.copyOf(routes);
+        return routes;
     }
 
     public Node node() {
