@@ -54,6 +54,7 @@ balances must end as they were. `scripts/plant-bugs.sh` removes one part at a ti
 | The hold | 61 | The ledger and the gateway differ |
 | Searching first | 1 | Money moved again |
 | The shared reference | 2 | Money moved again |
+| Searching for signs of undoing | 629 | The journal had sales that were never made |
 
 Without the hold, a bad cut needs an entry to be posted and dropped within a few milliseconds. A test that took one
 backup of real processes would nearly always have passed.

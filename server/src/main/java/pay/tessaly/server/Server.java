@@ -1,6 +1,5 @@
 package pay.tessaly.server;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,43 +12,19 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Reconciliation;
-import pay.tessaly.server.access.CallbackSecrets;
-import pay.tessaly.server.access.KeyRoutes;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.api.Api;
-import pay.tessaly.server.api.BalanceRoutes;
-import pay.tessaly.server.api.CallbackRoute;
-import pay.tessaly.server.api.ClusterRoutes;
-import pay.tessaly.server.api.IntakeRoutes;
-import pay.tessaly.server.api.JournalExport;
-import pay.tessaly.server.api.NodeRoutes;
-import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
-import pay.tessaly.server.backup.BackupRoutes;
-import pay.tessaly.server.backup.Restored;
-import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.events.EventAnnex;
-import pay.tessaly.server.events.EventFeed;
 import pay.tessaly.server.events.Receiver;
-import pay.tessaly.server.events.WebhookRoutes;
-import pay.tessaly.server.finance.AdjustmentRoutes;
-import pay.tessaly.server.finance.HoldRoutes;
-import pay.tessaly.server.finance.RunRoutes;
-import pay.tessaly.server.finance.StatementRoutes;
-import pay.tessaly.server.finance.TaxRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.gateway.HttpSettlements;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Settlements;
 import pay.tessaly.server.metrics.NodeMeters;
-import pay.tessaly.server.openapi.OpenApi;
-import pay.tessaly.server.reconcile.BreakRoutes;
-import pay.tessaly.server.reconcile.LateFactRoute;
 import pay.tessaly.server.reconcile.ReconcileAnnex;
-import pay.tessaly.server.reconcile.StatusRoute;
 import pay.tessaly.server.shard.Kinds;
-import pay.tessaly.server.verify.VerifyRoute;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
 public final class Server {

@@ -14,7 +14,6 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.survey.Survey;
 import pay.tessaly.cluster.survey.Topic;
-import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.json.Json;
@@ -104,7 +103,9 @@ final class CheckoutLists implements Topic<CheckoutLists.Found> {
                                 query,
                                 0,
                                 answer -> then.accept(
-                                        answer instanceof Answer.Ok ok ? ofShard(shard, Reply.valueOf(ok.body())) : nothing())))
+                                        answer instanceof Answer.Ok ok
+                                                ? ofShard(shard, Reply.valueOf(ok.body()))
+                                                : nothing())))
                 .toList();
     }
 

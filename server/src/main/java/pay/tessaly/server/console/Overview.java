@@ -17,7 +17,6 @@ import pay.tessaly.http.Response;
 import pay.tessaly.money.ledger.Account;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Totals;
-import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;

@@ -17,7 +17,6 @@ import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;

@@ -81,7 +81,8 @@ public final class RunRoutes {
     }
 
     private static void list(Exchange exchange) {
-        Ledgers.askHome(exchange,
+        Ledgers.askHome(
+                exchange,
                 Subject.RUNS.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
                 page -> Ledgers.showPage(exchange, "runs", page, Run::read, RunRoutes::show));
     }
@@ -129,13 +130,12 @@ public final class RunRoutes {
     }
 
     private static void readSchedule(Exchange exchange) {
-        Ledgers.askHome(exchange,
-                Subject.SCHEDULE.of(exchange.id(3, "id")),
-                answer -> showSchedule(exchange, answer));
+        Ledgers.askHome(exchange, Subject.SCHEDULE.of(exchange.id(3, "id")), answer -> showSchedule(exchange, answer));
     }
 
     private static void listSchedules(Exchange exchange) {
-        Ledgers.askHome(exchange,
+        Ledgers.askHome(
+                exchange,
                 Subject.SCHEDULES.of(""),
                 answer -> exchange.json(
                         200,

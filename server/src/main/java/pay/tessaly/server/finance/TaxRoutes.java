@@ -60,13 +60,12 @@ public final class TaxRoutes {
     }
 
     private static void read(Exchange exchange) {
-        Ledgers.askHome(exchange,
-                Subject.REMITTANCE.of(exchange.id(3, "id")),
-                answer -> answer(exchange, answer));
+        Ledgers.askHome(exchange, Subject.REMITTANCE.of(exchange.id(3, "id")), answer -> answer(exchange, answer));
     }
 
     private static void list(Exchange exchange) {
-        Ledgers.askHome(exchange,
+        Ledgers.askHome(
+                exchange,
                 Subject.REMITTANCES.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
                 page -> Ledgers.showPage(exchange, "remittances", page, Remittance::read, TaxRoutes::show));
     }

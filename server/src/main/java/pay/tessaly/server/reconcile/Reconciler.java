@@ -15,7 +15,6 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
-import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.shard.Kinds;

@@ -1,14 +1,12 @@
 package pay.tessaly.server.shard;
 
 import java.util.stream.IntStream;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.backup.Cuts;
 
