@@ -10,12 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +86,13 @@ public final class FileDisk implements Disk {
 
     @Override
     public byte @Nullable [] read(String name) {
-        return Files.exists(root.resolve(name)) ? io(() -> Files.readAllBytes(root.resolve(name))) : null;
+        try {
+            return Files.readAllBytes(root.resolve(name));
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     @Override
@@ -104,8 +113,13 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> list(String folder) {
-        String[] names = root.resolve(folder).toFile().list();
-        return names == null ? List.of() : List.of(names);
+        try (Stream<Path> children = Files.list(root.resolve(folder))) {
+            return children.map(child -> String.valueOf(child.getFileName())).toList();
+        } catch (NoSuchFileException | NotDirectoryException _) {
+            return List.of();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     @Override

@@ -106,7 +106,6 @@ public final class PeerNetwork implements Network {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(pipeline(null, (channel, from) -> {
                     forget(channel);
-                    channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
                     channel.pipeline().addLast(new Packets(packet -> {
                         if (packet.length == 1) {
                             moveTo(loops.get(Byte.toUnsignedInt(packet[0]) % loops.size()), channel);
@@ -114,6 +113,8 @@ public final class PeerNetwork implements Network {
                             receiver.accept(from, packet);
                         }
                     }));
+                    // Last, since the old decoder hands on what came behind the proof there and then.
+                    channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
                 }))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -142,6 +143,22 @@ public final class PeerNetwork implements Network {
 
     private Link dial(int loop, String address) {
         Link link = new Link();
+        InetSocketAddress peer = parse(address);
+        // Netty's own look-up would block the loop for as long as the name server takes.
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress found = new InetSocketAddress(peer.getHostString(), peer.getPort());
+            loops.get(loop).execute(() -> {
+                if (found.isUnresolved()) {
+                    redialLater(loop, address);
+                } else {
+                    connect(loop, address, found, link);
+                }
+            });
+        });
+        return link;
+    }
+
+    private void connect(int loop, String address, InetSocketAddress found, Link link) {
         Channel dialled = new Bootstrap()
                 .group(loops.get(loop))
                 .channel(EpollSocketChannel.class)
@@ -157,12 +174,13 @@ public final class PeerNetwork implements Network {
                     link.waiting.forEach(packet -> send(loop, address, packet));
                     link.waiting.clear();
                 }))
-                .connect(parse(address))
+                .connect(found)
                 .channel();
-        dialled.closeFuture()
-                .addListener(_ -> loops.get(loop)
-                        .schedule(() -> linksByLoop.get(loop).remove(address), REDIAL_MS, TimeUnit.MILLISECONDS));
-        return link;
+        dialled.closeFuture().addListener(_ -> redialLater(loop, address));
+    }
+
+    private void redialLater(int loop, String address) {
+        loops.get(loop).schedule(() -> linksByLoop.get(loop).remove(address), REDIAL_MS, TimeUnit.MILLISECONDS);
     }
 
     private ChannelInitializer<Channel> pipeline(

@@ -1,10 +1,12 @@
 package pay.tessaly.cluster.io;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,8 +18,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Network;
 
@@ -80,6 +85,40 @@ class PeerNetworkTest {
         send("secret", 7);
         assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
         assertThat(receivedSizes.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void aPeerIsReachedByName() throws Exception {
+        PeerNetwork peer = network("secret");
+        group.execute(() -> peer.send(0, "localhost:" + port, new byte[7]));
+        assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+    }
+
+    @Test
+    void aPacketInTheSameReadAsTheProofArrives() throws Exception {
+        try (Socket peer = connect()) {
+            peer.getOutputStream().write(frames(new Encoder().number(1).bytes(new byte[16])));
+            DataInputStream in = new DataInputStream(peer.getInputStream());
+            Decoder greeting = new Decoder(in.readNBytes(in.readInt()));
+            assertThat(greeting.number()).isEqualTo(1);
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA256"));
+            byte[] proof = mac.doFinal(
+                    new Encoder().flag(true).bytes(greeting.bytes()).text("a:1").toBytes());
+
+            peer.getOutputStream()
+                    .write(frames(new Encoder().text("a:1").bytes(proof), new Encoder().raw(new byte[7], 0, 7)));
+
+            assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+        }
+    }
+
+    private static byte[] frames(Encoder... frames) {
+        Encoder all = new Encoder();
+        for (Encoder frame : frames) {
+            all.fixed32(frame.size()).raw(frame.toBytes(), 0, frame.size());
+        }
+        return all.toBytes();
     }
 
     @Test

@@ -1,0 +1,26 @@
+package pay.tessaly.cluster.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+    /** A link to itself fails for every user, where a file's permissions don't stop root. */
+    @Test
+    void whatCannotBeReadIsNotTakenForMissing(@TempDir Path folder) throws IOException {
+        FileDisk disk = FileDisk.readOnly(folder);
+        assertThat(disk.read("log")).isNull();
+        assertThat(disk.list("log")).isEmpty();
+
+        Files.createSymbolicLink(folder.resolve("log"), folder.resolve("log"));
+
+        assertThatThrownBy(() -> disk.read("log")).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> disk.list("log")).isInstanceOf(UncheckedIOException.class);
+    }
+}
