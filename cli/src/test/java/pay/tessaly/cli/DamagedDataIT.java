@@ -74,6 +74,23 @@ class DamagedDataIT {
     }
 
     @Test
+    @Order(2)
+    void aNodeWithOtherGatewaysNeitherJoinsNorRestarts() throws Exception {
+        String secret = cluster.secrets.clusterSecret();
+        String second = "--gateway=" + cluster.processes.gatewayUrl();
+        try (Tpay joiner = cluster.run("joiner", cluster.folder.resolve("joiner"), sparePort, secret, second)) {
+            assertThat(joiner.expectExit(70)).contains("the cluster was founded with");
+        }
+        assertThat(cluster.folder.resolve("joiner/node")).doesNotExist();
+
+        Path copy = Files.createDirectory(cluster.folder.resolve("copy"));
+        Files.copy(cluster.node(1).data().resolve("node"), copy.resolve("node"));
+        try (Tpay restarted = cluster.run("n1", copy, sparePort, secret, second)) {
+            assertThat(restarted.expectExit(1)).contains("the cluster was founded with");
+        }
+    }
+
+    @Test
     @Order(3)
     void aNodeOfAnotherClusterIsTurnedAway() throws Exception {
         LocalNode node = cluster.node(3);

@@ -71,7 +71,7 @@ public final class Node {
             });
             lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
         }
-        membership = new Membership(lanes.getFirst(), self, config.seeds(), host, leaving::get, this::place);
+        membership = new Membership(lanes.getFirst(), config, host, leaving::get, this::place);
         survey = new Survey(lanes.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID

@@ -2,6 +2,7 @@ package pay.tessaly.cluster;
 
 import java.util.List;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Terms;
 
 /**
  * How one node is set up.
@@ -10,6 +11,6 @@ import pay.tessaly.cluster.placement.Member;
  * @param acceptDataLoss lets a halted shard go on from whatever its replicas still have
  * @param logSegmentBytes a shard is checkpointed about every ten segments
  */
-public record NodeConfig(Member self, List<String> seeds, boolean acceptDataLoss, int logSegmentBytes) {
+public record NodeConfig(Member self, List<String> seeds, boolean acceptDataLoss, int logSegmentBytes, Terms terms) {
     public static final int LOG_SEGMENT_BYTES = 16 << 20;
 }

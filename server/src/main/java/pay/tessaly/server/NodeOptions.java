@@ -17,6 +17,7 @@ import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.GatewayList;
 import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.shard.Kinds;
 import picocli.CommandLine.Option;
@@ -64,7 +65,7 @@ final class NodeOptions {
             required = true,
             split = ",",
             paramLabel = "URL",
-            description = "The card gateway. Several must be the same list on every node, for good.")
+            description = "The card gateway. The number and order of several are fixed by init.")
     List<URI> gateways;
 
     @Option(
@@ -133,7 +134,7 @@ final class NodeOptions {
         join.forEach(PeerNetwork::parse);
         Member self = new Member(name, address, zone, roles, loops, Member.State.ACTIVE);
         return new ServerConfig(
-                new NodeConfig(self, join, acceptDataLoss, NodeConfig.LOG_SEGMENT_BYTES),
+                new NodeConfig(self, join, acceptDataLoss, NodeConfig.LOG_SEGMENT_BYTES, GatewayList.of(gateways)),
                 secret("TPAY_ADMIN_KEY"),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),

@@ -8,11 +8,13 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Terms;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.store.Format;
@@ -34,6 +36,7 @@ public final class Membership {
     private final Lane lane;
     private final Member self;
     private final List<String> seeds;
+    private final Terms terms;
     private final Disk disk;
     private final Executor worker;
     private final Runnable onChange;
@@ -43,11 +46,11 @@ public final class Membership {
     private List<String> neighbours;
     private long askedForVersion;
 
-    public Membership(
-            Lane lane, Member self, List<String> seeds, Host host, BooleanSupplier leaving, Runnable onChange) {
+    public Membership(Lane lane, NodeConfig config, Host host, BooleanSupplier leaving, Runnable onChange) {
         this.lane = lane;
-        this.self = self;
-        this.seeds = seeds;
+        self = config.self();
+        seeds = config.seeds();
+        terms = config.terms();
         this.disk = host.disk();
         this.worker = host.workers().get();
         this.onChange = onChange;
@@ -62,6 +65,7 @@ public final class Membership {
                         "the data folder belongs to the node " + name + ", not to " + self.name());
             }
             lane.view().adopt(Placement.read(saved));
+            terms.check(lane.view().placement().settings());
             editions.add(lane.view().placement());
         }
     }
@@ -143,17 +147,24 @@ public final class Membership {
             case Gossip.Found(Founding founding) -> {
                 Placement first = lobby.onFound(from, founding);
                 if (first != null) {
-                    offer(first);
+                    offer(new Placement(
+                            first.clusterId(),
+                            first.version(),
+                            first.isFounded(),
+                            first.members(),
+                            first.shards(),
+                            terms.settings()));
                 }
             }
         }
     }
 
-    /** Follows this placement if it is the newest so far, once it is saved. */
+    /** Follows this placement if it is the newest so far, once it is saved. One that breaks its terms stops the node. */
     public void offer(Placement placement) {
         if (placement.version() <= editions.newestVersion()) {
             return;
         }
+        terms.check(placement.settings());
         editions.add(placement);
         worker.execute(() -> {
             save(disk, self.name(), placement);

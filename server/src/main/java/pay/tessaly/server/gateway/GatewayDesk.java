@@ -94,7 +94,12 @@ public final class GatewayDesk {
     }
 
     long safeWindowMs() {
-        return keyTtlMs - IN_FLIGHT_MS - Gateway.SEARCH_LAG_MS;
+        return safeWindowMs(keyTtlMs);
+    }
+
+    /** At most half a key's life, since over hours two clocks drift further apart than any fixed slack. */
+    static long safeWindowMs(long keyTtlMs) {
+        return Math.min(keyTtlMs / 2, keyTtlMs - IN_FLIGHT_MS - Gateway.SEARCH_LAG_MS);
     }
 
     void enqueue(Resolution resolution) {

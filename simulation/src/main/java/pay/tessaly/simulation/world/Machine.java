@@ -12,6 +12,7 @@ import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Terms;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -105,7 +106,7 @@ public final class Machine {
     private ServerConfig config() {
         return new ServerConfig(
                 new NodeConfig(
-                        member, world.seeds(), acceptDataLoss, world.shape().logSegmentBytes()),
+                        member, world.seeds(), acceptDataLoss, world.shape().logSegmentBytes(), Terms.NONE),
                 Client.ADMIN_KEY,
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),

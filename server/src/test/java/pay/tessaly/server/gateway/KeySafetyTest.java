@@ -1,0 +1,41 @@
+package pay.tessaly.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.http.HttpClient;
+
+/** A key is sent again only to a gateway that still knows it. */
+class KeySafetyTest {
+    private static final Map<String, String> FOUNDED = list("a,b").settings();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b,a", "a,b,c", "c,a", "a,a"})
+    void anotherNumberOrOrderOfGatewaysIsRefused(String addresses) {
+        assertThatThrownBy(() -> list(addresses).check(FOUNDED)).hasMessageContaining("founded with a,b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a,b", "a,renamed"})
+    void aGatewayMayChangeItsAddress(String addresses) {
+        assertThatNoException().isThrownBy(() -> list(addresses).check(FOUNDED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40_000, 68_000, 900_000, 86_400_000})
+    void theSafeWindowAllowsForAClockThatIsTwoPercentSlow(long keyTtlMs) {
+        long windowMs = GatewayDesk.safeWindowMs(keyTtlMs);
+        long lastArrivalMs = (windowMs + HttpClient.UNWRITTEN_MS_MAX) * 102 / 100 + Gateway.HELD_UP_MS;
+        assertThat(windowMs).isPositive();
+        assertThat(Gateway.SEARCH_LAG_MS + lastArrivalMs).isLessThan(keyTtlMs);
+    }
+
+    private static GatewayList list(String addresses) {
+        return new GatewayList(List.of(addresses.split(",")));
+    }
+}
