@@ -129,6 +129,8 @@ public final class Discrepancies implements Scenario {
         }
         JsonNode status = awaitRest();
         Map<String, Long> feed = feedTotals();
+        status.path("currencies")
+                .forEach(row -> feed.putIfAbsent(row.path("currency").asString(), 0L));
         Violation.unless(
                 status.path("totals_match").asBoolean()
                         && status.path("open_breaks").asInt() == 0,
