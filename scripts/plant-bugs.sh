@@ -37,7 +37,7 @@ plant() {
 
 plant no-fsync faults store/Segments 'file.sync();' ''
 plant no-fence faults gateway/Resolution '!driver.leader().holdsLease()' false
-plant new-key-on-retry faults gateway/HttpGateway 'References.key(reference)' 'References.key(reference) + ++sent' \
+plant new-key-on-retry faults gateway/HttpGateway 'References.key(' '++sent + References.key(' \
   'private final References references;' 'private final References references; private int sent;'
 plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
 plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'

@@ -21,7 +21,8 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    /** A run of one checkout shard's outbox, whose first entry has the number {@code after + 1}.
+    /**
+     * A run of one checkout shard's outbox, whose first entry has the number {@code after + 1}.
      *
      * @param posted how far the source knows that its outbox is posted. It is below {@code after} while earlier runs are under way
      */
