@@ -9,7 +9,7 @@ wanted=" $* "
 missed=0
 
 # These need a rarer run than a few thousand seeds give, so they are planted only when named.
-rare=" no-peer-term no-nonce no-wait-after-start stand-within-lease "
+rare=" no-peer-term no-nonce no-wait-after-start stand-within-lease unconfirmed-reads "
 
 # plant NAME SUITE FILE OLD NEW [OLD NEW...]
 plant() {
@@ -66,7 +66,7 @@ plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isB
 plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
 
 # The fence, a part at a time.
-plant long-lease elections raft/Consensus 'LEASE_MS = 600' 'LEASE_MS = 2000'
+plant long-lease elections replica/Leadership '< Consensus.LEASE_MS' '< 1000'
 plant lease-from-answer elections replica/Leadership 'confirmedMs = round.sentMs' 'confirmedMs = loop.nowMs()'
 plant no-wait-after-start elections raft/Consensus 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
