@@ -14,7 +14,7 @@ The checks see only HTTP answers and the gateway's record. The one thing added t
 - **Steady clocks start anywhere**, also below zero.
 - **Logged exceptions fail the run.** MicroRaft logs and swallows what its tasks throw. Bug 4 shows only that way.
 
-A `faults` seed is about 25 simulated seconds and 40 payments. It cost 43 ms of CPU over the first 14,000 seeds, and
+A `faults` seed is about 25 simulated seconds and 40 payments. It cost 43 ms of CPU in an early run of 14,000, and
 COST. The profile is flat: no method of ours has over 1%.
 All figures here are from a shared machine with a load average of 40 to 200 on 32 cores.
 
@@ -27,7 +27,7 @@ Any change to the code changes what a seed does, so a seed is no regression test
 | 1 | A candidate with a short log kept everyone else from standing, for good. | 27 of the first 1,500 seeds, and at the same time a real run | 4011c9c | `faults` |
 | 2 | Two intact replicas waited for ever for an uncommitted entry that only a wiped disk had held. | 2 of 6,000 seeds | f654ae6 | `RestartRuleTest` |
 | 3 | A refund got 404, "nothing saved", and was then made by a copy that the router had sent earlier. | 1 of 6,000 | f654ae6: it gets 504 | `RouterTest` |
-| 4 | MicroRaft trims its log to a point before the entry that it was restored from, then reads empty slots. Such a leader can't serve a lagging follower. | 1 of 16 `busy` seeds | 5b147a4 | `busy`, by chance only |
+| 4 | MicroRaft trims its log to a point before the entry that it was restored from, then reads empty slots. Such a leader can't serve a lagging follower. | 1 of 16 `busy` seeds | 5b147a4 | `ConsensusTest` |
 | 5 | A node never got its leaders back if the steady clock was negative. Linux's never is. | `failover`, at once | 80cf87b | `failover` |
 | 6 | A node without a replica took 2.1 s to find a new leader, since a follower sent it back to the dead one. | 1 of 500 `failover` seeds | 80cf87b; then the slowest of 1,500 took under 1.5 s | `RouterTest` |
 | 7 | A damaged record read as a bad cursor. Worse, a cursor inside a record could read as damage, and the leader would delete its replica. | reading | 80cf87b | `HistoryTest` |
@@ -41,7 +41,7 @@ No seed lost an acknowledged write or moved money twice for one request.
 
 ## Planted bugs
 
-`scripts/plant-bugs.sh` replaces a few words in a temporary copy of one file. Seeds count from 1.
+`scripts/plant-bugs.sh` replaces a few words in a temporary copy of one file. Seeds count from 1, on the code of the day.
 
 | Bug | First failing seed | How it showed |
 | --- | --- | --- |

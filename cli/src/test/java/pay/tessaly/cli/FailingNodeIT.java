@@ -58,7 +58,7 @@ class FailingNodeIT {
                     path + " is held",
                     () -> cluster.api(1).send("PUT", path, MANUAL_CART).text().contains("\"authorized\""));
         }
-        
+
         cluster.gateway().require("PUT", "/sim/weather", "{\"error_500_before\": 1}");
         for (int number = 0; number < OPEN_CHECKOUTS; number++) {
             String path = "/v1/checkouts/c" + number + "/capture";
@@ -69,9 +69,11 @@ class FailingNodeIT {
         SmallCluster.await("n3 owns open calls", () -> openCalls() >= 4 * LEGS);
         int owned = openCalls();
         // Retries come in waves. Between two of them, even a node without a fence would have no call due.
-long firstWave = paymentCalls();
-SmallCluster.await("the next wave begins", () -> paymentCalls() > Math.max(firstWave, OPEN_CHECKOUTS * (LEGS + 1)) + 4 * LEGS);
-cluster.node(3).process().pause();
+        long firstWave = paymentCalls();
+        SmallCluster.await(
+                "the next wave begins",
+                () -> paymentCalls() > Math.max(firstWave, OPEN_CHECKOUTS * (LEGS + 1)) + 4 * LEGS);
+        cluster.node(3).process().pause();
         long callsBefore;
         try {
             cluster.gateway().require("PUT", "/sim/weather", "{}");
@@ -82,8 +84,8 @@ cluster.node(3).process().pause();
                         () -> cluster.api(1).get(path).text().contains("\"completed\""));
             }
             // Not earlier: requests that had left before the freeze rely on their keys.
-cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": false}");
-callsBefore = paymentCalls();
+            cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": false}");
+            callsBefore = paymentCalls();
         } finally {
             cluster.node(3).process().resume();
         }

@@ -119,7 +119,7 @@ public final class Consensus {
      * The library trims its log at each multiple of a count, and keeps the last tenth. If that reaches back before the
      * entry that it was started from, it takes the missing entries to be there. So the count is chosen to avoid that.
      */
-    private static RaftConfig config(long startIndex) {
+    static RaftConfig config(long startIndex) {
         int trimEvery = TRIM_EVERY_ENTRIES;
         while (trimEvery - startIndex % trimEvery <= trimEvery / 10 + 1) {
             trimEvery++;
