@@ -14,8 +14,8 @@ The checks see only HTTP answers and the gateway's record. The one thing added t
 - **Steady clocks start anywhere**, also below zero.
 - **Logged exceptions fail the run.** MicroRaft logs and swallows what its tasks throw. Bug 4 shows only that way.
 
-A `faults` seed is about 25 simulated seconds and 40 payments. It cost 43 ms of CPU in an early run of 14,000, and
-COST. The profile is flat: no method of ours has over 1%.
+A `faults` seed is about 25 simulated seconds and 40 requests for payments. [The guarantees](../docs/guarantees.md) give its cost and
+the longest run. The profile is flat: no method of ours has over 1%.
 All figures here are from a shared machine with a load average of 40 to 200 on 32 cores.
 
 ## Bugs
@@ -52,7 +52,10 @@ No seed lost an acknowledged write or moved money twice for one request.
 | No restart rule | 22 | MicroRaft threw |
 | Acknowledgement before fsync | 776 | a refund without its reservation |
 | History not synced before a checkpoint | 2 | a checkout never became final |
-MORE| Reads not confirmed by a majority | **none in 4,000** | |
+| Replaying a key that may be forgotten | 450 | two authorizations for one checkout |
+| 503 while a copy of the write is about | 2 | a refused checkout was saved |
+| 404 while a copy of the write is about (bug 3) | 384 | a refused refund was saved |
+| Reads not confirmed by a majority | **none in 4,000** | |
 
 [The restart rule](restart-rule.md) and [fencing](fencing.md) have those of their parts. The last row is a blind spot:
 MicroRaft deposes a leader that hears nothing at about the moment when another can be elected, and light traffic
