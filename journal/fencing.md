@@ -22,7 +22,7 @@ call after another was elected in a later term.
 | --- | --- |
 | Ending the tenure before a hand-over | 8 |
 | Timing the lease from the sending, not the answer | 374 |
-| The margin: a lease of 1,000 ms | LEASE |
+| The margin: a lease of 1,000 ms | 993 |
 | The wait after a start | none in 2,500 |
 | Not standing within a lease that one has renewed | none in 2,500 |
 
