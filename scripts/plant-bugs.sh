@@ -53,7 +53,9 @@ plant call-not-driven console gateway/Driver 'if (group.add(outcome)) {' 'open.r
 
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
-plant no-search-first restore gateway/Driver 'mayBeForgotten(call.ref()) ?' 'false ?'
+plant no-search-first restore gateway/Driver 'keyAgeMs, forgotten)' '0, false)'
+plant outwait-every-key resend gateway/Driver 'keyAgeMs, forgotten)' 'forgotten ? Long.MAX_VALUE / 4 : keyAgeMs, forgotten)'
+plant give-up-while-searching resend shard/CheckoutTenure 'return driver.mayHaveCompleted(id)' 'return false'
 plant no-undo-search restore gateway/Resolution '!signsOfUndoing.isEmpty()' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 

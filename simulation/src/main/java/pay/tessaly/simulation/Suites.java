@@ -3,6 +3,7 @@ package pay.tessaly.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
@@ -28,6 +29,12 @@ public final class Suites {
     public record Listed(Suite suite, int quickSeeds) {}
 
     private static final List<Listed> SMALL = List.of(
+            new Listed(
+                    new Suite(
+                            "resend",
+                            time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(86_400_000),
+                            world -> List.of(new Resends(world))),
+                    3),
             new Listed(
                     new Suite(
                             "restore",

@@ -2,6 +2,7 @@ package pay.tessaly.server.backup;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
@@ -37,6 +38,11 @@ public final class Restored {
 
     public static boolean searchesFirst(Placement placement) {
         return placement.settings().containsKey(SETTING);
+    }
+
+    public static OptionalLong backupAtMs(Placement placement) {
+        String atMs = placement.settings().get(SETTING);
+        return atMs == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(atMs));
     }
 
     public static boolean guards(Placement placement, Intake kind) {

@@ -5,9 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
@@ -25,9 +26,6 @@ public final class Driver {
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
-    /** Older than any key, so the call is searched for first. */
-    private static final long UNKNOWN_AGE_MS = Long.MAX_VALUE / 4;
-
     private final GatewayDesk desk;
     private final Loop loop;
     private final Leader leader;
@@ -35,16 +33,24 @@ public final class Driver {
     private final Map<OperationRef, Resolution> open = new HashMap<>();
     private @Nullable CaptureGroup latestGroup;
 
-    private final BooleanSupplier restored;
+    /** When the backup was taken, in a cluster that is recovering from one. */
+    private final Supplier<OptionalLong> restoredFromMs;
 
     /** In a restored cluster, open checkouts that had no authorization at the gateway, and so nothing else either. */
     private final Set<String> provedNew = new HashSet<>();
 
+    /** In a restored cluster, open checkouts with a call that the old cluster never got an outcome for. */
+    private final Set<String> provedUnfinished = new HashSet<>();
+
     private boolean ended;
 
     public Driver(
-            GatewayDesk desk, Loop loop, Leader leader, BooleanSupplier restored, Consumer<Command> toNextLeader) {
-        this.restored = restored;
+            GatewayDesk desk,
+            Loop loop,
+            Leader leader,
+            Supplier<OptionalLong> restoredFromMs,
+            Consumer<Command> toNextLeader) {
+        this.restoredFromMs = restoredFromMs;
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -68,13 +74,21 @@ public final class Driver {
 
     /** Takes on a call that an earlier leader may have sent. */
     public void inherit(GatewayCall call) {
-        add(call, Math.max(0, loop.wallMs() - call.sinceMs()) + CLOCK_SKEW_MS)
-                .startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+        add(call, mostAgeMs(call.sinceMs())).startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+    }
+
+    private long mostAgeMs(long sinceMs) {
+        return Math.max(0, loop.wallMs() - sinceMs) + CLOCK_SKEW_MS;
     }
 
     private Resolution add(GatewayCall call, long ageMs) {
-        Resolution resolution = new Resolution(this, call, mayBeForgotten(call.ref()) ? UNKNOWN_AGE_MS : ageMs);
-        if (call.ref().kind() == OperationRef.Kind.CAPTURE && mayBeForgotten(call.ref())) {
+        boolean forgotten = mayBeForgotten(call.ref());
+        // The old cluster can't have used a key before both the intent and the backup.
+        long keyAgeMs = forgotten
+                ? mostAgeMs(Math.min(call.sinceMs(), restoredFromMs.get().orElseThrow()))
+                : ageMs;
+        Resolution resolution = new Resolution(this, call, keyAgeMs, forgotten);
+        if (call.ref().kind() == OperationRef.Kind.CAPTURE && forgotten) {
             String checkout = call.ref().owner();
             resolution.signsOfUndoing = List.of(
                     new OperationRef(OperationRef.Kind.VOID, checkout, "", 1),
@@ -87,7 +101,24 @@ public final class Driver {
 
     /** Whether this cluster may have made the operation after the backup that it was restored from. */
     private boolean mayBeForgotten(OperationRef ref) {
-        return restored.getAsBoolean() && !provedNew.contains(ref.owner());
+        return isRestored() && !provedNew.contains(ref.owner());
+    }
+
+    private boolean isRestored() {
+        return restoredFromMs.get().isPresent();
+    }
+
+    /** Whether the searches for this checkout's calls may yet show that it completed after the backup. */
+    public boolean mayHaveCompleted(String checkout) {
+        return isRestored() && !provedUnfinished.contains(checkout);
+    }
+
+    void foundNoOutcome(OperationRef ref) {
+        boolean isNeededToComplete =
+                ref.kind() == OperationRef.Kind.AUTHORIZATION || ref.kind() == OperationRef.Kind.CAPTURE;
+        if (isNeededToComplete && isRestored()) {
+            provedUnfinished.add(ref.owner());
+        }
     }
 
     /** The checkout was being compensated after the backup. Completing it would credit sellers with refunded money. */
@@ -96,13 +127,14 @@ public final class Driver {
     }
 
     void foundNoAuthorization(String checkout) {
-        if (restored.getAsBoolean()) {
+        if (isRestored()) {
             provedNew.add(checkout);
         }
     }
 
     public void finished(String sagaKey) {
-        if (!provedNew.isEmpty()) {
+        if (!provedUnfinished.isEmpty()) {
+            provedUnfinished.remove(sagaKey);
             provedNew.remove(sagaKey);
         }
     }

@@ -60,12 +60,15 @@ final class Resolution {
     /** Rises whenever a pause ends, so that the timer of one that was cut short does nothing. */
     private int wakes;
 
-    /** @param ageMs at least as long as has passed since the intent was committed */
-    Resolution(Driver driver, GatewayCall call, long ageMs) {
+    /**
+     * @param ageMs at least as long as has passed since the key could first be used
+     * @param searchFirst whether a later attempt, which a restore has forgotten, may have made the operation
+     */
+    Resolution(Driver driver, GatewayCall call, long ageMs, boolean searchFirst) {
         this.driver = driver;
         this.call = call;
         firstWindowEndMs = driver.loop().nowMs() + driver.desk().safeWindowMs() - ageMs;
-        safeUntilMs = firstWindowEndMs;
+        safeUntilMs = searchFirst ? Long.MIN_VALUE : firstWindowEndMs;
         driver.desk().opened(this);
     }
 
@@ -167,6 +170,9 @@ final class Resolution {
         lastResult = sighting.result();
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
+        if (!over && (sighting == Sighting.Nothing.NOT_FOUND || sighting instanceof Sighting.Pending)) {
+            driver.foundNoOutcome(call.ref());
+        }
         switch (sighting) {
             case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
             case Sighting.Pending(String operation) -> {

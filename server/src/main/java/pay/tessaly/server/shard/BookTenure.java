@@ -44,7 +44,7 @@ abstract class BookTenure implements Tenure, Effects {
                 site.desk(),
                 lane.loop(),
                 leader,
-                () -> Restored.searchesFirst(lane.view().placement()),
+                () -> Restored.backupAtMs(lane.view().placement()),
                 command -> lane.router().write(site.shard().id(), command, _ -> {}));
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
     }

@@ -3,6 +3,7 @@ package pay.tessaly.server.shard;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -22,11 +23,7 @@ final class CheckoutTenure extends BookTenure {
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
     private static final long EXPIRE_EVERY_MS = 1000;
 
-    /** How long a restored shard's new leader times nothing out. */
-    private static final long CATCH_UP_MS = 30_000;
-
     private final Orchestrator orchestrator;
-    private final long startedMs;
     private final OutboxRelay relay;
     private final Inspector inspector;
     private final Runnable stopMeasuring;
@@ -36,7 +33,6 @@ final class CheckoutTenure extends BookTenure {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
-        startedMs = site.lane().loop().nowMs();
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
@@ -104,18 +100,36 @@ final class CheckoutTenure extends BookTenure {
         relay.dropPosted();
         relay.pushSoon();
         Loop loop = site.lane().loop();
-        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease() && !isCatchingUp()) {
+        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {
             nextExpiryMs = loop.nowMs() + EXPIRE_EVERY_MS;
             for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
-                leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
+                if (!isBeingLookedUp(id)) {
+                    leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
+                }
             }
         }
     }
 
-    /** A backup's open checkouts are long overdue, but most of them completed, and searches will soon show that. */
-    private boolean isCatchingUp() {
-        return site.lane().loop().nowMs() - startedMs < CATCH_UP_MS
-                && Restored.searchesFirst(site.lane().view().placement());
+    @Override
+    public @Nullable Answer refusal(Decoder command) {
+        if (Restored.searchesFirst(site.lane().view().placement())
+                && CheckoutCommand.read(command.fork())
+                        instanceof CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
+                && action == CheckoutCommand.Action.CANCEL
+                && isBeingLookedUp(id)) {
+            return Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed");
+        }
+        return super.refusal(command);
+    }
+
+    /**
+     * After a restore, a checkout that had completed must not be given up. Its goods are shipped, and if it has been
+     * refunded since, the gateway would decline its reversal for ever.
+     */
+    private boolean isBeingLookedUp(String id) {
+        return driver.mayHaveCompleted(id)
+                && orchestrator.find(id) instanceof Checkout checkout
+                && (checkout.phase() == Checkout.Phase.AUTHORIZING || checkout.phase() == Checkout.Phase.CAPTURING);
     }
 
     @Override

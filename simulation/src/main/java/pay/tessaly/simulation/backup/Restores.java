@@ -101,7 +101,7 @@ public final class Restores implements Scenario {
         time.passMs(world.shape().keyTtlMs() + 1000);
         Set<String> moved = moneyMoved();
 
-        restore(copy, backup);
+        restore(world, copy, backup);
         client.call(
                 "PUT",
                 "/v1/sellers/a/payouts/early",
@@ -131,7 +131,7 @@ public final class Restores implements Scenario {
         Violation.unless(openBreaks().isEmpty(), "breaks are left: %s", openBreaks());
     }
 
-    private void restore(Copier.Copy copy, Disk backup) {
+    static void restore(World world, Copier.Copy copy, Disk backup) {
         Placement old = copy.manifest().placement();
         Refounding refounding = new Refounding(
                 old,
@@ -139,12 +139,13 @@ public final class Restores implements Scenario {
                 List.copyOf(old.members()),
                 Restored.settings(copy.manifest().takenAtMs()));
         for (Machine machine : world.machines()) {
-            MemoryDisk disk = MemoryDisk.spare(time);
+            MemoryDisk disk = MemoryDisk.spare(world.time());
             refounding.prepare(machine.name(), backup, disk);
             machine.replaceDisk(disk);
         }
         world.machines().forEach(Machine::start);
-        await(world::isReady, "the restored cluster to be ready");
+        Violation.unless(
+                world.time().passUntil(world::isReady, PATIENCE_MS), "the restored cluster never got ready: %s", world);
     }
 
     private void checkForgottenAreNamed(Set<String> moved) {
