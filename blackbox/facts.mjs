@@ -1,3 +1,4 @@
+import { LONGEST_HOLD_MS } from "./scenarios.mjs";
 import { group, isFinal, isOk, isRefusal } from "./tools.mjs";
 
 /** @import { Answer, Call, Entry, Evidence } from "./types.js" */
@@ -61,6 +62,15 @@ export class Facts {
     const run = this.evidence.runs.find(({ id }) => entry.payout === `run-${id}`);
     const latest = entry.kind === "payout_reserved" ? this.heard(path, () => true) : this.heard(path);
     return { earliest: run?.started ?? this.asked(path, "put"), latest };
+  }
+
+  /** A restored cluster can't learn why such a checkout was undone, and says `canceled`. @param {string} path */
+  wasUndoneWhenLost(path) {
+    const { lost } = this.evidence;
+    return this.operationsOf(path).some(
+      ({ type, refund, created }) =>
+        lost && (type === "void" || (type === "refund" && !refund)) && created < lost.to + LONGEST_HOLD_MS,
+    );
   }
 
   /** Whether a restore forgot something that this resource did at the gateway, and a break says so. @param {string} path */

@@ -4,6 +4,7 @@ import { isRefusal, now, sleep, until } from "./tools.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
 
+export const LONGEST_HOLD_MS = 12_000;
 const CALM = { latency_ms: { p50: 30, p99: 250 }, async: 0.1, echo_callback: 0.1, duplicate_callback: 0.3 };
 export const HEALTHY = {
   ...CALM,
@@ -19,7 +20,7 @@ export const faulty = (share) => ({
   ...Object.fromEntries(
     ["drop_request", "drop_response", "late", "error_500_before", "error_500_after"].map((fault) => [fault, share]),
   ),
-  late_ms: [500, 12_000],
+  late_ms: [500, LONGEST_HOLD_MS],
   lose_callback: 0.3,
 });
 
@@ -212,8 +213,7 @@ async function restore(stage) {
   await step("clients send again what was open at the backup, or came later", async () => {
     const again = stage.unsettledAt(from);
     traffic.play();
-    for (const type of ["checkout", "payout", "refund"])
-      await traffic.resend(again.filter((each) => each.type === type));
+    await traffic.resend(again);
   });
 }
 

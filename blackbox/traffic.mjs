@@ -64,15 +64,20 @@ export class Traffic {
   /** After a restore, clients send again whatever may have been saved. @param {Intent[]} intents */
   async resend(intents) {
     const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
+    /** A refund waits for its checkout. @type {Map<string | undefined, Promise<void>>} */
+    const resent = new Map();
     const start = now();
-    for (const [index, { path, body }] of intents.entries()) {
+    for (const [index, { path, body, of }] of intents.entries()) {
       const again = async () => {
+        await resent.get(of);
         if (!isOk(await this.#insist("put", path, body))) return;
         if (cancelled.has(path)) await this.#insist("cancel", path);
         else if (body?.capture === "manual") await this.#insist("capture", path);
         await this.#follow(path, new Dice(path));
       };
-      this.#spawn(again());
+      const client = again();
+      resent.set(path, client);
+      this.#spawn(client);
       while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
     }
   }

@@ -72,6 +72,7 @@ export type Operation = {
   seller?: string;
   payout?: string;
   refund?: string;
+  created: number;
   decided: number;
 };
 export type Row = { id: string; type: string; currency: string; amount: number };

@@ -119,8 +119,13 @@ export async function gatewayOperations(rig) {
     while (at < page.length) {
       const [id = "", [type = 0, status = 0], amount, currency = ""] = [string(), take(3), long(), string()];
       const [parent, checkout, seller, payout, refund] = Array.from({ length: 5 }, string);
-      const [, decidedUs] = [take(8), long(), take(9)];
-      const outcome = { type: TYPES[type] ?? "", status: STATUSES[status] ?? "", decided: decidedUs / 1000 };
+      const [createdUs, decidedUs] = [long(), long(), take(9)];
+      const outcome = {
+        type: TYPES[type] ?? "",
+        status: STATUSES[status] ?? "",
+        created: createdUs / 1000,
+        decided: decidedUs / 1000,
+      };
       operations.push({ id, ...outcome, amount, currency, parent, checkout, seller, payout, refund });
     }
     if (!page[1]) return operations;
