@@ -1,0 +1,38 @@
+# Moves
+
+**Problem.** A group's members are always three slots, so a move gives a slot to another node under a higher epoch. The
+steps are copy, switch and clear, and each is in the placement.
+
+**First version (`2268386`).** The new host copied the shard and then started under the restart rule, which needs both
+peers. It passed an audit under load. But the directory switches on heartbeats that are up to a second old. If a peer
+dies in that second, the new host can never start, and the shard stops after one failure. A commit held only by the dead
+peer and the retired host would be out of reach too. This was found by reasoning; the `death` suite was written
+afterwards, and wasn't run against that version.
+
+| Option | Outcome |
+| --- | --- |
+| Switch only on fresh heartbeats | Kept, but it only narrows the window |
+| The old host reports its last position as the floor | Not built: if only it has that entry, nobody can supply it |
+| Give the seat back | Not built: nobody can prove that the new host never started |
+| The old host hands over its term, epochs and log (`9005e78`) | Chosen. In 60 seeds with a node dying for good during a drain, all 5,996 probe writes committed within 3 s |
+
+Two conditions make the hand-over safe:
+
+- **A ticket.** The new host might have held the seat already, and restarted from an old disk. So the switch names the
+  copy in memory that reported it was ready, and only that copy may inherit, once.
+- **A fence first.** The old host might answer, restart from an old disk and form a majority with a peer that hasn't
+  heard. So one peer must have the new epoch on disk before the old host is asked.
+
+If either fails, or the old host is silent for 2 s, the restart rule applies. Neither condition has a planted-bug test.
+
+**A dead node and a restarted one.** The restarted replica can't vouch for its disk, so replacing the dead one could lose
+commits silently. The planner waits. `cluster remove` is the operator's consent.
+
+**What the tests found**
+
+- Clearing a move only when all three seats were current left it stuck once a peer died (unit test).
+- Leaders never handed over when the steady clock was negative, because a deadline started at 0 (10 of 38 seeds). I first
+  blamed the idle heartbeat's period, and changing that did nothing.
+- With all three seats on draining nodes, no slot was fit to lead, so the move never got past the leader (seed 399).
+
+After those, 2,000 seeds of `moves` passed, with 12,700 seats moved under every kind of fault.
