@@ -55,11 +55,13 @@ No seed lost an acknowledged write or moved money twice for one request.
 | Replaying a key that may be forgotten | 450 | two authorizations for one checkout |
 | 503 while a copy of the write is about | 2 | a refused checkout was saved |
 | 404 while a copy of the write is about (bug 3) | 384 | a refused refund was saved |
-| Reads not confirmed by a majority | **none in 4,000** | |
+| Reads not confirmed by a majority | 1 of `stale-leader` | a deposed leader gave 404 for a saved checkout |
 
-[The restart rule](restart-rule.md) and [fencing](fencing.md) have those of their parts. The last row is a blind spot:
-MicroRaft deposes a leader that hears nothing at about the moment when another can be elected, and light traffic
-rarely reads a fresh write in that gap.
+[The restart rule](restart-rule.md) and [fencing](fencing.md) have those of their parts. The last row was a blind spot:
+4,000 random seeds missed it. MicroRaft deposes a leader that hears nothing at about the moment when another can be elected, and light traffic
+rarely reads a fresh write in that gap. `stale-leader` holds the gap open: it cuts the leader off and holds up its
+timers, saves a checkout through the successor, checks that the old leader still thinks that it leads, and reads there.
+The real code passed 200 seeds, each time answering 200 once the cut had healed.
 
 ## Wrong guesses
 

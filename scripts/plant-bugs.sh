@@ -9,7 +9,7 @@ wanted=" $* "
 missed=0
 
 # These need a rarer run than a few thousand seeds give, so they are planted only when named.
-rare=" no-peer-term no-nonce no-wait-after-start stand-within-lease unconfirmed-reads "
+rare=" no-peer-term no-nonce no-wait-after-start stand-within-lease "
 
 # plant NAME SUITE FILE OLD NEW [OLD NEW...]
 plant() {
@@ -78,7 +78,7 @@ plant stand-within-lease elections raft/Consensus 'loop.nowMs() - followedMs >= 
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
   'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
 plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
-plant unconfirmed-reads elections replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
+plant unconfirmed-reads stale-leader replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
 plant replay-forgotten-key faults gateway/Resolution ' || nowMs >= safeUntilMs' ''
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false

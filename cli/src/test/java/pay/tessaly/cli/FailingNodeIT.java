@@ -36,6 +36,8 @@ class FailingNodeIT {
     /** Each of the node's two lanes may have been frozen between its lease check and its socket. */
     private static final int MAX_CALLS_AFTER_WAKING = 2;
 
+    private static final long LAST_ANSWER_MS = 1000;
+
     private SmallCluster cluster;
 
     @BeforeAll
@@ -90,11 +92,21 @@ class FailingNodeIT {
             cluster.node(3).process().resume();
         }
         SmallCluster.await("n3 has dropped its calls", () -> openCalls() == 0);
+        // The gateway counts answers, so a call that was dropped on its way hasn't been counted yet.
+        awaitLeadingAgain();
+        Thread.sleep(LAST_ANSWER_MS);
 
         long callsAfterWaking = paymentCalls() - callsBefore;
         System.out.printf("Frozen with %d open calls, the owner made %d after waking.%n", owned, callsAfterWaking);
         assertThat(callsAfterWaking).isLessThanOrEqualTo(MAX_CALLS_AFTER_WAKING);
         cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": true}");
+    }
+
+    private void awaitLeadingAgain() throws Exception {
+        SmallCluster.await(
+                "n3 leads again",
+                () -> cluster.replicas(3).stream()
+                        .anyMatch(replica -> replica.path("leading").asBoolean()));
     }
 
     private int openCalls() throws InterruptedException {
@@ -147,10 +159,7 @@ class FailingNodeIT {
 
             Tools.run("mount", "-o", "remount,size=1g", data);
             cluster.complete(3, refused);
-            SmallCluster.await(
-                    "n3 leads again",
-                    () -> cluster.replicas(3).stream()
-                            .anyMatch(replica -> replica.path("leading").asBoolean()));
+            awaitLeadingAgain();
             assertThat(cluster.processes.crashes()).isEmpty();
         } finally {
             node.process().kill();

@@ -12,6 +12,7 @@ import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
@@ -65,6 +66,12 @@ public final class Suites {
                             time -> Shape.small(time).withFaultyMs(6000),
                             world -> payments(world, 150, new Failover(world))),
                     50),
+            new Listed(
+                    new Suite(
+                            "stale-leader",
+                            time -> Shape.small(time).withShards(1, 1).withFaultyMs(6000),
+                            world -> payments(world, 150, new StaleLeader(world))),
+                    20),
             new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
             new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));

@@ -19,6 +19,9 @@ public final class Operator implements Scenario {
     /** A leader that is unsure of its lease puts every call off by this much. */
     private static final long LEASE_WAIT_MS = 25;
 
+    /** After the heal, leaders still move back to their own nodes. */
+    private static final long HAND_OVER_MS = 2000;
+
     private final World world;
 
     public Operator(World world) {
@@ -71,11 +74,18 @@ public final class Operator implements Scenario {
         Violation.unless(list.findValues("waiting").isEmpty(), "an open checkout is listed as finished: %s", list);
     }
 
+    /** Returns whether every shard answered, since a silent one adds nothing to the total. */
+    private boolean checkNoneStuck() {
+        JsonNode stuck = world.client().get(OPEN);
+        Violation.unless(stuck.path("total").asLong(-1) == 0, "checkouts are stuck after all is final: %s", stuck);
+        return stuck.path("silent_shards").asLong(-1) == 0;
+    }
+
     @Override
     public void inspect() {
         world.time().passUntil(world::isReady, 60_000);
-        JsonNode stuck = world.client().get(OPEN);
-        Violation.unless(stuck.path("total").asLong(-1) == 0, "checkouts are stuck after all is final: %s", stuck);
+        Violation.unless(
+                world.time().passUntil(this::checkNoneStuck, HAND_OVER_MS), "a shard stays out of the stuck list");
         world.time().passMs(OVERVIEW_AGE_MS);
         JsonNode overview = world.client().get("/v1/overview");
         Violation.unless(

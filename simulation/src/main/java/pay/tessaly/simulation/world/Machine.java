@@ -34,6 +34,7 @@ public final class Machine {
     private MemoryDisk disk;
     private NodeProcess process;
     private @Nullable Server server;
+    private @Nullable List<Runnable> heldTimers;
     private long wallErrorMs;
     private boolean acceptDataLoss;
     private boolean retired;
@@ -157,6 +158,16 @@ public final class Machine {
         return process.stall(true);
     }
 
+    /** No timer fires, while its clocks run and it still serves requests. Returns what lets them fire. */
+    public Runnable holdTimers() {
+        List<Runnable> held = new ArrayList<>();
+        heldTimers = held;
+        return () -> {
+            heldTimers = null;
+            held.forEach(Runnable::run);
+        };
+    }
+
     public boolean isDiskIdle() {
         return process.isDiskIdle();
     }
@@ -218,7 +229,13 @@ public final class Machine {
 
         @Override
         public void schedule(long delayMs, Runnable task) {
-            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> strand.fire(task));
+            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> {
+                if (heldTimers == null) {
+                    strand.fire(task);
+                } else {
+                    heldTimers.add(() -> strand.fire(task));
+                }
+            });
         }
 
         @Override
