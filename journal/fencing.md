@@ -34,6 +34,8 @@ finish them, turns the gateway's key check off, and wakes it. On a busy, shared 
 | With the lease | 0, 0, 0 |
 | With the lease check removed | 0, 16, 1 |
 
+Those runs stopped counting too early. [The review](review.md) has the figures of the test as it is now.
+
 **Wrong guesses.** We expected hundreds without the lease, and the first test measured 0 in all seven such runs. Timers
 run in order of their deadlines, and MicroRaft's heartbeat task, due within 125 ms of the freeze, deposes the leader.
 Only calls due before it can leave, and that test froze the node between two waves of retries. So the lease closes a

@@ -50,3 +50,29 @@ nothing else: the comparison is still exact, and the breaks found must still be 
 
 It was weaker in one corner. It skipped a currency that has no row in the feed, as when its only operation is left out.
 It now expects 0 there, and so is at least as strict.
+
+## Three fault tests that their authors changed
+
+Runs were on a shared, busy machine.
+
+**The fence in `FailingNodeIT`: both changes are sound, but it counted too early.** Freezing the owner in a wave of retries
+makes the test harder. Turning the key check off late hides nothing: the test counts calls whatever their keys, the check
+is off for all the time after waking, and no fence can recall an earlier request. The limit of two calls, one a lane, didn't change.
+But it read the gateway's count of *answers* as soon as the node had dropped its calls, when some could still be on
+their way. It now counts until a second after the node leads again. With the lease it counted 0, in one run. Without, it
+counted 17, 6, 16 and 13, and so failed four runs of four, where it had failed one of three. It still depends on timing,
+so the simulation's `Fence` is the exact check.
+
+**The `console` suite's last look: sound, with one gap.** The stuck list is never cached, so it is checked at once. An
+overview is documented as reused for a second, after a survey of at most 2 × 400 ms at this size, so 1.8 s is the
+product's own bound. The first version, with no wait, asked for more than is promised. The gap: a silent shard adds
+nothing to the list's total, so 0 could mean "nobody answered". Every answer must still show 0, and within 2 s one must
+cover every shard. 300 seeds passed.
+
+**Every open call is driven: sound.** The assertion never changed. The product had been made to invent progress for a call
+that the driver didn't know, and no longer does. The planted `call-not-driven` fails at seed 3. The check sees only
+checkouts on the stuck list; one that is missing from it and undriven fails the run by never becoming final.
+
+**`Driver` keeping a held capture is right**, by reading. The entry is over, so it can't be sent or hurried, and the desk
+closes it once. The commit of its group, or a callback, removes it, and the end of a tenure passes its group on to the
+next leader.
