@@ -1,0 +1,100 @@
+# The independent check
+
+The simulation, the audit and the product had the same authors, and so could share a wrong idea. `blackbox/` was written
+from the promises and the manual, without reading the simulation's checks or the audit. It read the simulated gateway's
+source for the form of its record, and the product's for flags and field names.
+
+```sh
+node blackbox/run.mjs [--seed N] [--only SCENARIO]     # Linux, Node.js 20 and `ss`
+```
+
+Six clusters run side by side, each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
+timeouts, duplicates, racing refunds and payouts, and reads. Every attempt goes to a random node and is recorded. A tenth
+of the gateway's calls are dropped, held up or answered 500. The seed fixes the payments and the victims, not the timing.
+
+| Scenario | Faults |
+| --- | --- |
+| `crashes` | A freeze in a 30% brownout; an empty disk; an old disk; all nodes killed at once |
+| `partitions` | Through TCP relays: a node is deaf; is mute; one link loses one direction; a node is cut off. Held bytes arrive at the heal |
+| `joining` | A node joins, and one end of a move is killed within 200 ms of seeing it. Then a dead node is removed |
+| `draining` | A drain, with such a kill and the leaver frozen. Then the leaver is removed and its data deleted |
+| `finance` | Two payout runs, each with a kill; 20 planted breaks, 100 chargebacks and 20 returned payouts |
+| `restore` | A backup under load, the loss of the cluster, `restore`, `recover`, and clients that send everything again |
+
+## The promises
+
+Numbers are those of [Guarantees](../docs/guarantees.md). Each check also runs on a spoiled copy of the record, and a
+full run fails unless every one of them notices.
+
+| Promise | How it is checked |
+| --- | --- |
+| 1 Saved work survives | Whatever any client saw is there at the end with its request's fields, and no later read was a 404 |
+| 2 At most once | The gateway's record has one success for each step, and none that nobody asked for |
+| 2 Final within 60 s | A client heard the final status within 60 s of the heal |
+| 2 A final status is true | Completed: each leg captured. Compensated: no hold, and all refunded. Likewise refunds and payouts |
+| 2 Final means final | No operation succeeded after a client heard the final status, and none is pending |
+| 3 Balanced | Every entry, and every trial balance read under load |
+| 3 The right entries | Each outcome has exactly the postings of the table of kinds, and no entry lacks an outcome |
+| 3 Equal to the gateway | Clearing equals the settlement feed for each operation and currency |
+| 4 Statuses | For any two answers that don't overlap in time: version, status and reason only move on |
+| 4 Balances | At least what was acknowledged or read before the read began; at most what was asked for before it ended |
+| 5 Refusals | Half of the clients walk away from a refusal. Their ids exist neither in the cluster nor at the gateway |
+| 5 Codes | Only documented statuses; `retriable` and `Retry-After`; 409 for a reused id; 200 exactly when final |
+| 5 Payouts | In journal order no reservation leaves a debt, and none fails while its funds were surely there |
+| Cancel, capture | The answer foretells the end |
+| Reasons | A decline exists, a cancel was sent, or the timeout had passed |
+| Refunds | Within the leg; a full one returns exactly its fee and tax |
+| Runs | Every due balance is paid whole and once, a held seller isn't, and the summary adds up |
+| Breaks | Each planted one is found once with its cause; every other has a true cause |
+| Late facts | Booked and listed once, to the seller; the payout reads `returned` |
+| Journal, events | A reader that follows the cursor from node to node gets each item once, and in time for `more: false` |
+| Webhooks | Every event arrives, signed |
+| Operations | Replicas recover, moves end, writes go on in a partition, `verify` passes, `reconcile` exits as it should |
+
+A restore takes back the answers since its backup, so those count as unknown. A payment with an unmatched break from
+that time is excused from "a final status is true" and, if it is a checkout, from "the right entries": 23 of 3,495 in run 7.
+
+**Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, a gateway that
+throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements, tax, adjustments,
+schedules, a hold on all sellers, the rounding of partial refunds, and the console.
+
+## What it found
+
+The first four were in a restored cluster. The simulation's `restore` suite lets the keys expire, heals the gateway before the
+restore, and has no refunds or cancels, so it met none of this. 5826920 fixes the first two, and adds the `resend` suite,
+which fails at seed 1 with either fix taken out (`scripts/plant-bugs.sh outwait-every-key give-up-while-searching`).
+
+1. **A checkout could stay `compensating` for ever.** It had completed and been refunded after the backup. Sent again,
+   it timed out or was cancelled before the searches had found its captures, and the gateway declined its reversal
+   every time. One without a refund was undone although its goods had gone. Now it can't be given up until a search shows
+   that the old cluster didn't complete it. That replaced a fixed 30 s without timeouts. Reversing only the unrefunded
+   rest was no option, since the gateway doesn't list a capture's refunds.
+2. **Checkouts ended more than 60 s after the heal.** Every key counted as about to expire, so each stored 500 was
+   outwaited for over 30 s, and the old cluster had left some twice in a row. A key can't be older than both its intent
+   and the backup, so that is now its age. With a backup older than the keys, the wait remains.
+3. **Not fixed: the reason of a checkout that was undone after the backup becomes `canceled`.** The gateway doesn't know
+   why it was asked for a void. The manual now says so, and the check accepts that reason for such checkouts alone.
+4. **Not fixed, and in the manual already:** a payout that is sent again reads `failed` though it was paid, if the balance
+   doesn't cover it a second time after `recover` has charged it. That was 16 of 22 in run 4. No money is wrong.
+5. **The simulated gateway's clock could start behind**, by 26 ms or more in run 8, where 69 authorizations seemed to
+   precede their checkout's first request. It read two clocks with a gap between them, and now takes the best of five readings.
+
+## Runs
+
+The machine had 32 cores and was shared; the check had 16 of them at most. Runs 1 to 4 and 6 were of the check's
+unpushed commits on top of the one named.
+
+| Run | Commit | Seed | Scenarios | Load average | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 5b38ca6 | 101 | all | 110 to 190 | Stopped with no verdict: starved clients piled up tens of thousands of sockets |
+| 2 | a7b20af | 101 | `finance`, `restore` | 90 to 165 | 4 false alarms: the check looked for planted rows in the true record. Its judging of `restore` was too slow, and was stopped |
+| 3 | 904d343 | 101 | the other four | 80 to 115 | 3 broken: no write in a partition. The relays shared a starved thread with the clients, and refusals began before the first cut |
+| 4 | 8a04b50 | 101 | `partitions`, `restore` | 60 to 95 | Findings 1 to 4 |
+| 5 | 34d0ef6 | 101 | all | 65 to 160 | Findings 1 to 3 again, and 26 false alarms: refunds were sent again before their checkouts. 278 s, with two thirds of the shoppers left out |
+| 6 | 0fba558, with the fix | 101 | `restore` | 75 to 80 | None broken |
+| 7 | 1edaef9 | 202 | all | 45 | None broken in 27,985 payments; 82 s |
+| 8 | 1edaef9 | 101 | all | 40 to 130 | 2 broken: manual captures seemed to precede their requests, by 21 ms. Finding 5 |
+
+The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
+default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
+150 ms is left out. Each scenario prints how many were: about 1% in run 7. A pass with many left out proves less.
