@@ -76,3 +76,21 @@ checkouts on the stuck list; one that is missing from it and undriven fails the 
 **`Driver` keeping a held capture is right**, by reading. The entry is over, so it can't be sent or hurried, and the desk
 closes it once. The commit of its group, or a callback, removes it, and the end of a tenure passes its group on to the
 next leader.
+
+## The black-box check's changes after its failures
+
+These are 8593845 to 1edaef9, judged by reading. The check is as strict as before but for two things: one excuse, and the load.
+
+| Change | Verdict |
+| --- | --- |
+| `wasUndoneWhenLost` accepts the reason `canceled` | **A loosening, and wider than the manual.** The test was right and the product wasn't fixed: the promise was cut to fit. It concerns only the reason, in `restore`, and no money. But it has no lower bound, so it also excuses checkouts undone before the backup, and it reaches 12 s past the restore, when the new cluster may be voiding. A wrong `canceled` there is caught only if a client heard another reason that the restore didn't take back. It should ask for an undoing that the old cluster sent and the backup lacks |
+| Shoppers are left out past 2,500 open clients, or 150 ms late | **A lighter load, with no floor.** Every request sent is judged as before, but a run passes however many are left out: 38% in run 9. The limit on clients also eases off just when the cluster is slow. Run 7, with 1%, is the only full pass near the stated rate, and it had another seed than the failures |
+| Ten shards, and no second compiler | A changed setting, not a changed check. Slower nodes make no limit easier, but the default shard count and compiler are no longer tried here |
+| The relays have a thread | Sound. The cuts, their 8 s, and both conditions (bytes were held, a write was accepted) are the same |
+| Disks are copied and deleted synchronously | No check changed, but the clients stall meanwhile, so shoppers can be left out during those faults |
+| Planted rows are no longer excused from "at most once" | Sound, and no looser: they are only in the feed, never in the true record |
+| A planted break is known by its own operation id | Sound. The old lookup couldn't find a row that only the feed has. It must still be one that was planted |
+| Balances are bounded with running totals | Equal: the same two bounds, with the same strict comparisons |
+| A refund is sent again once its checkout is final | Sound: a client can't expect to refund a checkout that isn't complete. Payouts now go among the checkouts, which is harder than the manual's order. A refund that races its resent checkout is no longer tried |
+| Resends are paced at 200 a second, not with a 4 ms sleep | Up to a fifth slower on an idle machine, and faster on a busy one. No check changed |
+| Evidence is saved before judging; `isCapture` is simpler | No effect on a verdict |
