@@ -73,6 +73,17 @@ export class Facts {
     );
   }
 
+  /** Whether the gateway paid this payout while a restore lost it, and the answer names that break. @param {Call} call */
+  namesItsLostPayout({ path, answer }) {
+    const { lost } = this.evidence;
+    return this.moved(path, "payout").some(
+      ({ id, created }) =>
+        lost &&
+        created < lost.to + LONGEST_HOLD_MS &&
+        this.breaksOf(id).some((found) => answer.detail?.includes(` ${found.id} `)),
+    );
+  }
+
   /** Whether a restore forgot something that this resource did at the gateway, and a break says so. @param {string} path */
   isOwnedUpTo(path) {
     const { lost } = this.evidence;

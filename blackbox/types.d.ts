@@ -25,6 +25,7 @@ export type Answer = Body & {
   credits?: number;
   currencies?: { debits: number; credits: number }[];
   code?: string;
+  detail?: string;
   retriable?: boolean;
 };
 

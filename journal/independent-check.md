@@ -51,7 +51,7 @@ full run fails unless every one of them notices.
 | Webhooks | Every event arrives, signed |
 | Operations | Replicas recover, moves end, writes go on in a partition, `verify` passes, `reconcile` exits as it should |
 
-A restore takes back the answers since its backup, so those count as unknown. A payment with an unmatched break from
+A restore takes back the answers since its backup, so those count as unknown. A checkout or refund with an unmatched break from
 that time is excused from "a final status is true" and, if it is a checkout, from "the right entries": 23 of 3,495 in run 7.
 
 **Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, a gateway that
@@ -74,8 +74,15 @@ which fails at seed 1 with either fix taken out (`scripts/plant-bugs.sh outwait-
    and the backup, so that is now its age. With a backup older than the keys, the wait remains.
 3. **Not fixed: the reason of a checkout that was undone after the backup becomes `canceled`.** The gateway doesn't know
    why it was asked for a void. The manual now says so, and the check accepts that reason for such checkouts alone.
-4. **Not fixed, and in the manual already:** a payout that is sent again reads `failed` though it was paid, if the balance
-   doesn't cover it a second time after `recover` has charged it. That was 16 of 22 in run 4. No money is wrong.
+4. **A payout that was sent again read `failed` though it was paid,** if the balance didn't cover it a second time after
+   `recover` had charged it. That was 16 of 22 in run 4. It now gets 409 `already_paid`, which names the break and saves
+   nothing. Ending it `paid` would be kinder, but needs a reservation that the balance doesn't cover, against promise 5,
+   or the break's charge taken back first, which isn't always enough. Neither was built. To keep the stored formats, the
+   break is found in a map in memory, filled when a payout would first fail. That reads all of the shard's breaks in one
+   turn of its lane, which wasn't timed with many. A payout that has no break yet, as one still pending at the gateway, can
+   still read `failed`. The check no longer excuses any payout's final status, and accepts the 409 only if the gateway
+   paid and the break is the right one. Two runs of `restore` at seed 101 broke nothing. In the second, made to count them,
+   14 of 16 forgotten payouts got the 409 and 2 ended `paid`.
 5. **The simulated gateway's clock could start behind**, by 26 ms or more in run 8, where 69 authorizations seemed to
    precede their checkout's first request. It read two clocks with a gap between them, and now takes the best of five readings.
 

@@ -88,11 +88,12 @@ export const CLIENT_PROMISES = [
   },
   {
     name: "5 Answers have the documented codes, and refusals are retriable",
-    check({ calls }, expect) {
-      for (const call of calls.filter(({ status }) => status > 0)) {
+    check(facts, expect) {
+      for (const call of facts.calls.filter(({ status }) => status > 0)) {
         const { verb, status, answer } = call;
         if (isRefusal(call)) expect(answer.retriable && call.retryAfter, call);
         else if (isUnknown(call)) expect(answer.retriable && answer.code === "outcome_unknown", call);
+        else if (answer.code === "already_paid") expect(status === 409 && facts.namesItsLostPayout(call), call);
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
         else if (verb === "balance" || verb === "trial") expect(status === 200, call);

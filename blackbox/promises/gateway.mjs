@@ -63,7 +63,8 @@ export const GATEWAY_PROMISES = [
   {
     name: "2 A final status is what happened at the gateway",
     check(facts, expect) {
-      for (const { path, type, final } of facts.saved.filter(({ path }) => !facts.isOwnedUpTo(path))) {
+      const judged = facts.saved.filter(({ path, type }) => type === "payout" || !facts.isOwnedUpTo(path));
+      for (const { path, type, final } of judged) {
         const moves = facts.moved(path, type);
         const isTrue =
           type === "checkout"

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -28,6 +29,8 @@ public final class Ledger implements Book {
 
     /** For each checkout shard, the number of the last outbox entry that is posted. */
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
+
+    private Function<String, @Nullable String> breakOfForgotten = _ -> null;
 
     public Ledger(Archive archive) {
         this.archive = archive;
@@ -70,13 +73,33 @@ public final class Ledger implements Book {
                     ? known
                     : Verdict.ID_REUSED;
         }
-        return startPayout(asked, nowMs, effects);
+        Payout payout = begin(asked, nowMs, effects);
+        // One that is final already has failed and changed nothing. That would be a lie if it was paid before a
+        // restore.
+        String breakId = payout.isFinal() ? breakOfForgotten.apply(payout.key()) : null;
+        if (breakId != null) {
+            return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
+        }
+        return save(asked, payout, effects);
+    }
+
+    /** @param breakOf gives, for a payout's key, the id of the break that shows it paid, or null */
+    public void findForgottenPayoutsWith(Function<String, @Nullable String> breakOf) {
+        breakOfForgotten = breakOf;
     }
 
     /** The id must be unused. */
     public Payout startPayout(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+        return save(asked, begin(asked, nowMs, effects), effects);
+    }
+
+    private Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = new Payout(asked.seller(), asked.id(), asked.currency(), asked.amount(), nowMs);
         payout.start(journal, finance.holds().stop(asked.seller()), effects);
+        return payout;
+    }
+
+    private Payout save(LedgerCommand.PayOut asked, Payout payout, Effects effects) {
         payouts.add(payout, effects);
         payoutsOf(asked.seller()).add(out -> out.text(asked.id()));
         return payout;

@@ -35,6 +35,9 @@ public final class Reconciliation implements Encodable {
         this.archive = archive;
         this.books = books;
         breaks = new Breaks(shard, archive, books);
+        if (books instanceof PayoutBooks payouts) {
+            payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(breaks)::breakOf);
+        }
     }
 
     public Reply apply(ReconcileCommand command, long nowMs) {

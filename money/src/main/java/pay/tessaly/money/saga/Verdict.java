@@ -12,7 +12,9 @@ public enum Verdict implements Reply {
     ALREADY_COMPENSATED,
     SELLER_NOT_IN_CHECKOUT,
     BAD_CURSOR,
-    TOO_MANY_OPEN;
+    TOO_MANY_OPEN,
+    /** The id of a break follows it. */
+    ALREADY_PAID;
 
     public static final List<Verdict> ALL = List.of(values());
 

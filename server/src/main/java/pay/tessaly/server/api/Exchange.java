@@ -176,7 +176,7 @@ public final class Exchange {
         Decoder body = body(answer);
         Verdict verdict = body.choice(Verdict.ALL);
         if (verdict != Verdict.OK) {
-            throw Problem.of(verdict);
+            throw verdict == Verdict.ALREADY_PAID ? Problem.alreadyPaid(body.text()) : Problem.of(verdict);
         }
         return body;
     }

@@ -34,6 +34,14 @@ public final class Problem extends RuntimeException {
         return new Problem(503, "unavailable", detail);
     }
 
+    static Problem alreadyPaid(String breakId) {
+        return new Problem(
+                409,
+                "already_paid",
+                "this payout was paid before a restore, and break " + breakId
+                        + " records it; don't pay it under a new id");
+    }
+
     /** For any answer but {@code Ok}. */
     static Problem of(Answer answer) {
         if (answer instanceof Answer.Refused(boolean overloaded, String detail)) {
@@ -53,6 +61,7 @@ public final class Problem extends RuntimeException {
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
+            case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case OK -> throw new IllegalArgumentException("not a problem");
         };
     }

@@ -1,0 +1,73 @@
+package pay.tessaly.money.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.PayoutBooks;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+class ForgottenPayoutTest {
+    private final Desk desk = new Desk();
+    private final Reconciliation state = new Reconciliation(7, desk, new PayoutBooks(desk.ledger()));
+
+    @Test
+    void isRefusedUntilItIsCovered() {
+        desk.sell("s", "USD", "c1", Split.whole(100));
+        forget("p");
+        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.SELLER, ""), desk.nowMs);
+        long end = desk.end();
+
+        assertRefused("p", "b7-1");
+        assertThat(desk.end()).isEqualTo(end);
+        assertThat(desk.calls).isEmpty();
+
+        desk.sell("s", "USD", "c2", Split.whole(100));
+        assertThat(((Payout) payOut("s", "p")).phase()).isEqualTo(Payout.Phase.PENDING);
+    }
+
+    @Test
+    void othersFailAsUsual() {
+        forget("p");
+        assertThat(((Payout) payOut("s", "q")).phase()).isEqualTo(Payout.Phase.INSUFFICIENT_FUNDS);
+        assertThat(((Payout) payOut("t", "p")).phase()).isEqualTo(Payout.Phase.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void laterBreaksCountAndAllSurviveARestart() {
+        forget("p");
+        assertRefused("p", "b7-1");
+        forget("q");
+        assertRefused("q", "b7-2");
+
+        desk.restart();
+        new Reconciliation(7, desk, new PayoutBooks(desk.ledger())).load(new Decoder(state.toBytes()));
+        assertRefused("p", "b7-1");
+    }
+
+    private void forget(String id) {
+        Movement row = new Movement("op-" + id, Movement.Type.PAYOUT, "USD", 100, "");
+        Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s");
+        state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
+    }
+
+    private Reply payOut(String seller, String id) {
+        return desk.apply(new LedgerCommand.PayOut(seller, id, "USD", 100));
+    }
+
+    private void assertRefused(String id, String breakId) {
+        Encodable reply = payOut("s", id)::writeReply;
+        Decoder in = new Decoder(reply.toBytes());
+        assertThat(in.choice(Verdict.ALL)).isEqualTo(Verdict.ALREADY_PAID);
+        assertThat(in.text()).isEqualTo(breakId);
+    }
+}
