@@ -102,6 +102,7 @@ unpushed commits on top of the one named.
 | 7 | 1edaef9 | 202 | all | 45 | None broken in 27,985 payments; 82 s |
 | 8 | 1edaef9 | 101 | all | 40 to 130 | 2 broken: manual captures seemed to precede their requests, by 21 ms. Finding 5 |
 | 9 | 78b4e1d, with the fix of 5 | 101 | all | 80 to 90 | None broken in 23,106 payments; 109 s, with 38% of the shoppers left out |
+| 10 | 45d9eec, the last change to the product | 303 | all | about 35 | None broken in 26,107 payments, with 1 shopper left out |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within

@@ -105,3 +105,10 @@ the outbox to be posted.
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
   resolve captures that the log never opened.
 - **Answering for final checkouts from any replica**, and JDK 25's ahead-of-time cache. These are next.
+
+## Where it ended
+
+The median is 15 to 25 ms, and the p99 is four to eight times that. Seconds with a submit p99 of 80-130 ms come between
+ones of 30, with no pause of that length in the collector's log. We suspect checkpoint syncs on the one disk that all three
+nodes share, and the host, but did not find the cause. For `peer.json`, three lanes look like the wrong choice: four gave
+103 ms at 45,000 in their best run, where three give 112 ms at 30,000.
