@@ -23,4 +23,13 @@ class FileDiskTest {
         assertThatThrownBy(() -> disk.read("log")).isInstanceOf(UncheckedIOException.class);
         assertThatThrownBy(() -> disk.list("log")).isInstanceOf(UncheckedIOException.class);
     }
+
+    @Test
+    void theIndexsLibraryLeavesNoFileForAKilledProcessToLeak(@TempDir Path data) throws IOException {
+        new FileDisk(data).openIndex("index").close();
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(mapping -> mapping.contains("librocksdbjni"))
+                .isNotEmpty()
+                .allMatch(mapping -> mapping.endsWith("(deleted)"));
+    }
 }
