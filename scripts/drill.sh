@@ -1,0 +1,182 @@
+#!/usr/bin/env bash
+# Plays an audited sale on real processes while the cluster changes or fails. Needs curl, jq and Node.js.
+set -euo pipefail
+usage="usage: [SETTING=VALUE...] drill.sh DRILL RATE
+Drills:
+  steady        NODES nodes hold the rate
+  reshape       3 nodes grow to 6, and are drained to 3 again
+  restart       each of 3 nodes gets SIGTERM and is started again, as soon as the last one is ready
+  failover      one of 3 nodes is cut off, then frozen, then killed
+  no-ledger     3 ledger nodes are dead for a minute, beside 3 orchestrators
+  two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
+  no-directory  two of the directory's three nodes are killed, which share no other shard
+  zone          one of ZONES zones of NODES nodes is killed for 20 s
+Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, KEEP (a folder for logs)"
+(($# == 2)) || { echo "$usage" >&2 && exit 2; }
+drill=${1//-/_} RATE=$2
+: "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
+: "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}"
+source "$(dirname "$(readlink -f "$0")")/rig.sh"
+mapfile -t all < <(seq "$NODES")
+
+drill_steady() {
+  found_cluster "$NODES"
+  start_sale $((WARM_S + HOLD_S)) 0 "${all[@]}"
+  at "$WARM_S"
+  note_cpu $((HOLD_S - 2)) "${all[@]}"
+}
+
+drill_reshape() {
+  found_cluster 3
+  start_sale $((WARM_S + 4 * HOLD_S)) 0 1 2 3 4 5 6
+  at "$WARM_S"
+  start_nodes 4 5 6
+  note "3 nodes start"
+  await "the cluster has grown" is_settled 6
+  sleep 2
+  await "the cluster has grown" is_settled 6
+  note "grown"
+  at $((WARM_S + 2 * HOLD_S + HOLD_S / 3))
+  note "removing 3"
+  local removals=()
+  for node in 4 5 6; do
+    cluster remove "n$node" >/dev/null 2>&1 &
+    removals+=($!)
+  done
+  wait "${removals[@]}"
+  stop_nodes TERM 4 5 6
+  await "the cluster has shrunk" is_settled 3
+  note "shrunk"
+  require_load
+}
+
+drill_restart() {
+  found_cluster 3
+  start_sale $((WARM_S + 3 * HOLD_S)) 0 1 2 3
+  at "$WARM_S"
+  for node in 1 2 3; do
+    note "n$node stops"
+    stop_nodes TERM "$node"
+    start_node "$node"
+    await "n$node is ready" is_ready "$node"
+    note "ready"
+    [[ -z ${SETTLE:-} ]] || await "its leaders are back" is_settled 3
+  done
+  await "the leaders are back" is_settled 3
+  note "settled"
+  require_load
+}
+
+drill_failover() {
+  local relays=()
+  relayed=1
+  for node in 1 2 3; do
+    taskset -c "$TOOL_CPUS" node "$scripts/relay.mjs" "$(advertised_port "$node")" "$(listen_port "$node")" \
+      "127.0.0.1:$(advertised_port 3)" &
+    relays+=($!)
+  done
+  found_cluster 3
+  start_sale $((WARM_S + 3 * HOLD_S)) $((WARM_S + 2 * HOLD_S + 8)) 1 2 3
+  strike 0 "cut off" kill -USR2 "${relays[@]}"
+  kill -USR2 "${relays[@]}"
+  strike 1 "frozen" kill -STOP "${pids[3]}"
+  kill -CONT "${pids[3]}"
+  strike 2 "killed" stop_nodes KILL 3
+  start_node 3
+}
+
+# strike TURN WHAT COMMAND...
+strike() {
+  at $((WARM_S + $1 * HOLD_S - 1))
+  probe 7 1 2 &
+  local probing=$!
+  sleep 1
+  note "n3, leading $(cluster_json | jq '[.shards[] | select(.leader == "n3")] | length'), is $2"
+  "${@:3}"
+  wait "$probing"
+}
+
+drill_no_ledger() {
+  for node in 1 2 3; do node_flags[$node]="--roles orchestrator" node_flags[$((node + 3))]="--roles ledger"; done
+  found_cluster 6
+  start_sale $((WARM_S + 60 + 2 * HOLD_S)) $((WARM_S + 60)) 1 2 3
+  at "$WARM_S"
+  stop_nodes KILL 4 5 6
+  note "the ledger is killed"
+  for after_s in 20 40 60; do
+    at $((WARM_S + after_s))
+    note "$(curl -s -m 5 -H "authorization: Bearer $TPAY_ADMIN_KEY" "$(url 1)/metrics" |
+      awk '/^[a-z_]*outbox_entries/ { sum += $2 } END { printf "n1 queues %d entries", sum }')" \
+      "in $(($(ps -o rss= -p "${pids[1]}") / 1024)) MiB"
+  done
+  start_nodes 4 5 6
+  note "it starts"
+}
+
+drill_two_down() {
+  found_cluster 3
+  start_sale $((WARM_S + 20 + HOLD_S)) $((WARM_S + 20)) 1 2 3
+  at "$WARM_S"
+  stop_nodes KILL 3
+  note "n3 is killed"
+  at $((WARM_S + 5))
+  stop_nodes TERM 2
+  start_node 2
+  note "n2 restarts"
+  at $((WARM_S + 20))
+  start_node 3
+  note "n3 starts"
+  await "n3 is ready" is_ready 3
+  note "ready"
+}
+
+drill_no_directory() {
+  # With the roles apart, two of the directory's nodes can share no other shard.
+  for node in 1 3 5; do node_flags[$node]="--roles orchestrator" node_flags[$((node + 1))]="--roles ledger"; done
+  found_cluster 6
+  local lost
+  mapfile -t lost < <(cluster_json | jq -r '.shards[0].replicas | map(.[1:] | tonumber) | unique_by(. % 2)[]')
+  ((${#lost[@]} == 2)) || { echo "the directory's nodes all have one role" && exit 1; }
+  start_sale $((WARM_S + 2 * HOLD_S)) $((WARM_S + HOLD_S)) 1 2 3 4 5 6
+  at "$WARM_S"
+  stop_nodes KILL "${lost[@]}"
+  note "nodes ${lost[*]} are killed"
+  at $((WARM_S + 5))
+  cluster_json 6 >/dev/null && note "the directory STILL answers" || note "the directory doesn't answer"
+  at $((WARM_S + HOLD_S))
+  start_nodes "${lost[@]}"
+  note "they start"
+}
+
+drill_zone() {
+  local lost=() others=()
+  for node in "${all[@]}"; do
+    node_flags[$node]="--zone z$((node % ZONES))"
+    if ((node % ZONES == 0)); then lost+=("$node"); else others+=("$node"); fi
+  done
+  local began_s=$SECONDS
+  found_cluster "$NODES"
+  echo "all $NODES nodes serve $((SECONDS - began_s)) s after the first was started"
+  start_sale $((WARM_S + 30 + HOLD_S)) $((WARM_S + 30)) "${all[@]}"
+  at "$WARM_S"
+  note_cpu 9 "${all[@]}"
+  probe 15 "${others[@]}" &
+  local probing=$!
+  at $((WARM_S + 10))
+  stop_nodes KILL "${lost[@]}"
+  note "${#lost[@]} nodes are killed"
+  wait "$probing"
+  at $((WARM_S + 30))
+  start_nodes "${lost[@]}"
+  note "they start"
+}
+
+require_load() {
+  (($(second) <= duration_s)) || { note "the sale had ended, so raise HOLD_S" && late=1; }
+}
+
+declare -F "drill_$drill" >/dev/null || { echo "$usage" >&2 && exit 2; }
+"drill_$drill"
+echo "$1 at $RATE a second, $CORES cores a node"
+report && [[ -z ${late:-} ]]

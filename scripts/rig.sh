@@ -1,0 +1,147 @@
+# shellcheck shell=bash
+# Sourced by drill.sh. Runs a gateway, nodes on CPUs of their own and an audited sale, all on this machine.
+
+scripts=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+tpay=${TPAY:-$scripts/../tpay}
+folder=$(mktemp -d)
+declare -A pids node_flags
+secret() { head -c 24 /dev/urandom | base64; }
+TPAY_ADMIN_KEY=$(secret) TPAY_CLUSTER_SECRET=$(secret) TPAY_GATEWAY_KEY=$(secret) TPAY_WEBHOOK_SECRET=whsec_$(secret)
+export TPAY_ADMIN_KEY TPAY_CLUSTER_SECRET TPAY_GATEWAY_KEY TPAY_WEBHOOK_SECRET
+gateway=http://127.0.0.1:$PORT
+
+clean_up() {
+  # shellcheck disable=SC2046
+  kill -9 $(jobs -p) 2>/dev/null || true
+  wait 2>/dev/null
+  [[ -z ${KEEP:-} ]] || { mkdir -p "$KEEP" && cp "$folder"/*.* "$KEEP"; }
+  rm -rf "$folder"
+}
+trap clean_up EXIT
+trap 'exit 124' TERM INT
+
+url() { echo "http://127.0.0.1:$((PORT + $1))"; }
+urls() { for node; do url "$node"; done | paste -sd,; }
+listen_port() { echo $((PORT + 300 + $1)); }
+advertised_port() { echo $((PORT + ${relayed:-0} * 300 + 300 + $1)); }
+cluster() { taskset -c "$TOOL_CPUS" "$tpay" cluster "$@" --url "$(urls 1 2 3)"; }
+cluster_json() { curl -sf -m 5 -H "authorization: Bearer $TPAY_ADMIN_KEY" "$(url "${1:-1}")/v1/cluster"; }
+
+# Nodes take the CPUs in turn, and share them once those run out.
+start_node() {
+  local node=$1 cpu
+  cpu=$((FIRST_CPU + (node - 1) * CORES % NODE_CPUS))
+  # shellcheck disable=SC2086
+  TPAY_JAVA_OPTS=${NODE_JAVA_OPTS:-} taskset -c "$cpu-$((cpu + CORES - 1))" "$tpay" node --name "n$node" \
+    --data "$folder/n$node" --gateway "$gateway" --http "127.0.0.1:$((PORT + node))" \
+    --listen "127.0.0.1:$(listen_port "$node")" --advertise "127.0.0.1:$(advertised_port "$node")" \
+    --join "127.0.0.1:$(advertised_port 1),127.0.0.1:$(advertised_port 2)" ${node_flags[$node]:-} \
+    >>"$folder/n$node.log" 2>&1 &
+  pids[$node]=$!
+}
+
+start_nodes() { for node; do start_node "$node"; done; }
+
+# stop_nodes SIGNAL NODE...
+stop_nodes() {
+  local signal=$1 node
+  shift
+  for node; do kill "-$signal" "${pids[$node]}"; done
+  for node; do wait "${pids[$node]}" 2>/dev/null || true; done
+}
+
+found_cluster() {
+  "$tpay" --version >/dev/null
+  taskset -c "$TOOL_CPUS" "$tpay" gateway --listen "127.0.0.1:$PORT" >"$folder/gateway.log" 2>&1 &
+  pids[gateway]=$!
+  # shellcheck disable=SC2046
+  start_nodes $(seq "$1")
+  await "$1 nodes listen" curl -so /dev/null "$(url "$1")/readyz"
+  # shellcheck disable=SC2086
+  "$tpay" init --url "$(url 1)" --nodes "$1" ${INIT_FLAGS:-} >/dev/null
+  for node in $(seq "$1"); do await "n$node is ready" is_ready "$node"; done
+}
+
+is_ready() { curl -sf -m 2 -o /dev/null "$(url "$1")/readyz"; }
+
+# Whether this many nodes have replicas, all are current, and no replica or leader is on its way elsewhere.
+is_settled() {
+  cluster_json | jq -en --argjson nodes "$1" 'input.shards | ([.[].replicas[]] | unique | length) == $nodes
+    and all(.move == null and .leader == .preferred_leader and all(.replica_states[]; . == "current"))' >/dev/null 2>&1
+}
+
+# await WHAT COMMAND...
+await() {
+  local deadline=$((SECONDS + 120))
+  until "${@:2}"; do
+    ((SECONDS < deadline)) || { echo "gave up waiting until $1" && cat "$folder/events.txt" && exit 1; }
+    sleep 0.25
+  done
+}
+
+now_ms() { date +%s%3N; }
+second() { echo $((($(now_ms) - origin_ms) / 1000)); }
+note() { printf '%s:%s; ' "$(second)" "$*" >>"$folder/events.txt"; }
+at() { while (($(second) < $1)); do sleep 0.1; done; }
+
+# start_sale SECONDS HEAL_AT_S NODE...: sale.json, at its full rate from RAMP_S on, in windows of WINDOW_S.
+start_sale() {
+  duration_s=$1
+  jq --argjson seconds "$1" --argjson heal "$2" --argjson ramp "$RAMP_S" --argjson from "$WARM_S" \
+    --argjson window "$WINDOW_S" '.duration_s = $seconds | .pass.heal_at_s = $heal
+    | .arrival = [{at_s: 0, rate: 0.05}, {at_s: $ramp, rate: 1}, {at_s: $seconds, rate: 1}]
+    | .pass.windows = [{from_s: $from, to_s: $seconds, min_completed_x: 0}]
+      + [range($from; $seconds; $window) | {from_s: ., to_s: ([. + $window, $seconds] | min), min_accepted_share: 0.99}]' \
+    "$scripts/../workloads/sale.json" >"$folder/sale.json"
+  origin_ms=$(($(now_ms) + 4000 + RATE / 10))
+  taskset -c "$TOOL_CPUS" "$tpay" load "$folder/sale.json" --base "$RATE" --gateway "$gateway" --url "$(urls "${@:3}")" \
+    --start-at "$origin_ms" --json "$folder/report.json" >"$folder/load.log" 2>&1 &
+  pids[load]=$!
+  : >"$folder/events.txt"
+}
+
+# probe SECONDS NODE...: notes the longest that any write through these nodes took to be accepted.
+probe() {
+  note "$(taskset -c "$TOOL_CPUS" node "$scripts/probe.mjs" "$1" "$(urls "${@:2}")")"
+}
+
+cpu_ticks() { awk '{ print $14 + $15 }' "/proc/${pids[$1]}/stat"; }
+
+# Ticks by the first letters of the threads' names, over these nodes.
+thread_ticks() {
+  for node; do cat "/proc/${pids[$node]}"/task/*/stat 2>/dev/null || true; done |
+    sed -E 's/^[0-9]+ \(([A-Za-z]+[12]?).*\) /\1 /' | awk '{ ticks[$1] += $13 + $14 } END { for (name in ticks) print name, ticks[name] }'
+}
+
+# note_cpu SECONDS NODE...: the share of a core that each process uses over the next seconds.
+note_cpu() {
+  local name used=() threads
+  local -A before
+  threads=$(thread_ticks "${@:2}")
+  for name in gateway load "${@:2}"; do before[$name]=$(cpu_ticks "$name"); done
+  sleep "$1"
+  for name in gateway load "${@:2}"; do used+=($((($(cpu_ticks "$name") - before[$name]) / $1))); done
+  note "CPU% gateway ${used[0]}, load ${used[1]}, nodes least/median/most $(printf '%s\n' "${used[@]:2}" | sort -n |
+    awk '{ each[NR] = $1 } END { printf "%d/%d/%d", each[1], each[int((NR + 1) / 2)], each[NR] }')," \
+    "mean$(thread_ticks "${@:2}" | awk -v per=$(($1 * ($# - 1))) 'NR == FNR { old[$1] = $2; next }
+      $2 - old[$1] >= per { printf " %s %d", $1, ($2 - old[$1]) / per }' <(echo "$threads") -)"
+}
+
+# Waits for the audit and sums the run up. Fails unless the audit is clean and every window accepted 99%.
+report() {
+  local status=0
+  wait "${pids[load]}" || status=$?
+  echo "events: $(<"$folder/events.txt")"
+  [[ -f $folder/report.json ]] || { tail -n 3 "$folder/load.log" && return 1; }
+  tr -d , <"$folder/load.log" | awk -v from="$WARM_S" '$3 == "offered" && $1 > from {
+      offered += $4; refused += $8; errors += $10
+      if ($8 + $10 > $4 / 50 && shown++ < 14) seconds = seconds " " $1
+    } END { printf "of %d offered, %d refusals, %d errors%s\n", offered, refused, errors, seconds ? "; over 2% in seconds" seconds : "" }'
+  jq -r 'def whole: if . == null then "-" else round end;
+    "accepted %: \([.limits[] | select(.field == "min_accepted_share") | (.value // 0) * 1000 | floor / 10] | join(" "))",
+    "\(.completed_per_s | whole) completed/s; ms: submit p99 \(.submit_p99_ms | whole), added p50/p99 \(.overhead_p50_ms | whole)/\(.overhead_p99_ms | whole), generator lag \(.generator_lag_p99_ms | whole); last final \(.heal_to_last_final_s | whole) s after heal",
+    "\(.verdict), audit \(if .audit_clean then "clean" else .broken_promises | map_values([.count, .examples[0][:120]]) end) \(.partial_because | map(.[:50]) | join("; "))"' \
+    "$folder/report.json"
+  # A probe's declined checkouts aren't the load's own, which makes its verdict PARTIAL.
+  ((status == 0)) || { ((status == 2)) && grep -q "slowest write" "$folder/events.txt"; }
+}
