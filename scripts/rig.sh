@@ -4,6 +4,7 @@
 scripts=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 tpay=${TPAY:-$scripts/../tpay}
 folder=$(mktemp -d)
+: >"$folder/events.txt"
 declare -A pids node_flags
 secret() { head -c 24 /dev/urandom | base64; }
 TPAY_ADMIN_KEY=$(secret) TPAY_CLUSTER_SECRET=$(secret) TPAY_GATEWAY_KEY=$(secret) TPAY_WEBHOOK_SECRET=whsec_$(secret)
@@ -93,11 +94,14 @@ start_sale() {
     | .pass.windows = [{from_s: $from, to_s: $seconds, min_completed_x: 0}]
       + [range($from; $seconds; $window) | {from_s: ., to_s: ([. + $window, $seconds] | min), min_accepted_share: 0.99}]' \
     "$scripts/../workloads/sale.json" >"$folder/sale.json"
-  origin_ms=$(($(now_ms) + 4000 + RATE / 10))
   taskset -c "$TOOL_CPUS" "$tpay" load "$folder/sale.json" --base "$RATE" --gateway "$gateway" --url "$(urls "${@:3}")" \
-    --start-at "$origin_ms" --json "$folder/report.json" >"$folder/load.log" 2>&1 &
+    --json "$folder/report.json" >"$folder/load.log" 2>&1 &
   pids[load]=$!
-  : >"$folder/events.txt"
+  until grep -qs " offered " "$folder/load.log"; do
+    kill -0 "${pids[load]}" 2>/dev/null || { cat "$folder/load.log" && exit 1; }
+    sleep 0.05
+  done
+  origin_ms=$(($(now_ms) - 1000))
 }
 
 # probe SECONDS NODE...: notes the longest that any write through these nodes took to be accepted.
