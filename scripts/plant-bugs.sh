@@ -56,6 +56,9 @@ plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'retu
 plant no-search-first restore gateway/Driver 'keyAgeMs, forgotten)' '0, false)'
 plant outwait-every-key resend gateway/Driver 'keyAgeMs, forgotten)' 'forgotten ? Long.MAX_VALUE / 4 : keyAgeMs, forgotten)'
 plant give-up-while-searching resend shard/CheckoutTenure 'return driver.mayHaveCompleted(id)' 'return false'
+plant fail-unasked early-resend backup/ResentTransfers '!Restored.searchesFirst(exchange.placement())' true
+plant fail-while-held-up early-resend backup/ResentTransfers 'startedMs + GatewayDesk.UNTIL_VISIBLE_MS' startedMs
+plant fail-unsearched early-resend backup/ResentTransfers 'requireUnpaid(sighting);' ''
 plant no-undo-search restore gateway/Resolution '!signsOfUndoing.isEmpty()' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 

@@ -14,6 +14,7 @@ import pay.tessaly.server.api.NodeRoutes;
 import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.backup.BackupRoutes;
+import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.events.EventFeed;
@@ -34,8 +35,9 @@ import pay.tessaly.server.verify.VerifyRoute;
 final class Routes {
     private Routes() {}
 
-    static List<Route> of(ServerConfig config, Node node, NodeMeters meters, List<Route> sandbox) {
-        List<Route> routes = new ArrayList<>(PaymentRoutes.ALL);
+    static List<Route> of(
+            ServerConfig config, Node node, NodeMeters meters, ResentTransfers resent, List<Route> sandbox) {
+        List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
         routes.add(callbackSecrets.route());

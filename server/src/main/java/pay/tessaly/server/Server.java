@@ -15,6 +15,7 @@ import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.api.Api;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.gateway.GatewayDesk;
@@ -63,7 +64,9 @@ public final class Server {
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
-        routes = Routes.of(config, node, meters, sandbox);
+        ResentTransfers resent = new ResentTransfers(
+                lane -> deskOf(lane).gateway(), host.loops().getFirst().nowMs());
+        routes = Routes.of(config, node, meters, resent, sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 

@@ -3,6 +3,7 @@ package pay.tessaly.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.backup.EarlyResends;
 import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
@@ -35,6 +36,12 @@ public final class Suites {
                             "resend",
                             time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(86_400_000),
                             world -> List.of(new Resends(world))),
+                    3),
+            new Listed(
+                    new Suite(
+                            "early-resend",
+                            time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(86_400_000),
+                            world -> List.of(new EarlyResends(world))),
                     3),
             new Listed(
                     new Suite(

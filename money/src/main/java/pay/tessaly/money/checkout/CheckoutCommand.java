@@ -7,6 +7,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Transfer;
 
 /** Everything that can change a checkout shard. */
 public sealed interface CheckoutCommand extends Command {
@@ -15,6 +16,7 @@ public sealed interface CheckoutCommand extends Command {
     int ASK_REFUND = 3;
     int POSTED = 4;
     int CAPTURED = 5;
+    int TRY_REFUND = 6;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -72,10 +74,35 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand {
+    record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand, Transfer {
         @Override
         public void write(Encoder out) {
             out.number(ASK_REFUND).text(checkout).text(id).text(seller).number(amount);
+        }
+
+        @Override
+        public OperationRef firstAttempt() {
+            return new OperationRef(OperationRef.Kind.REFUND, checkout, id, 1);
+        }
+
+        @Override
+        public Command unlessItFails() {
+            return new TryRefund(this);
+        }
+
+        static AskRefund read(Decoder in) {
+            return new AskRefund(in.text(), in.text(), in.text(), in.number());
+        }
+    }
+
+    record TryRefund(AskRefund asked) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(TRY_REFUND)
+                    .text(asked.checkout)
+                    .text(asked.id)
+                    .text(asked.seller)
+                    .number(asked.amount);
         }
     }
 
@@ -93,7 +120,8 @@ public sealed interface CheckoutCommand extends Command {
             case SETTLE -> new Settle(Outcome.read(in));
             case SUBMIT -> new Submit(in.text(), Order.read(in));
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
-            case ASK_REFUND -> new AskRefund(in.text(), in.text(), in.text(), in.number());
+            case ASK_REFUND -> AskRefund.read(in);
+            case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case CAPTURED -> Captured.read(in);
             default -> throw MalformedException.unknown("checkout command", tag);

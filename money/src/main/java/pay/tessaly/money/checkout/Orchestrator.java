@@ -48,7 +48,8 @@ public final class Orchestrator implements Book {
             }
             case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
             case CheckoutCommand.Signal signal -> signal(signal, context);
-            case CheckoutCommand.AskRefund asked -> refund(asked, context);
+            case CheckoutCommand.AskRefund asked -> refund(asked, true, context);
+            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refund(asked, false, context);
         };
     }
 
@@ -125,7 +126,7 @@ public final class Orchestrator implements Book {
         return verdict == Verdict.OK ? checkout : verdict;
     }
 
-    private Reply refund(CheckoutCommand.AskRefund asked, Context context) {
+    private Reply refund(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = refunds.find(key);
         if (known != null) {
@@ -142,6 +143,9 @@ public final class Orchestrator implements Book {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
         Refund refund = Refund.start(key, checkout, leg, asked.amount(), refundable, context);
+        if (refund.isFinal() && !mayFail) {
+            return Verdict.WOULD_FAIL;
+        }
         refunds.add(refund, context.effects());
         return refund;
     }

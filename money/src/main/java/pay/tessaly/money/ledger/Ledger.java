@@ -44,7 +44,8 @@ public final class Ledger implements Book {
         return switch (LedgerCommand.read(command)) {
             case LedgerCommand.Post post -> post(post, nowMs);
             case LedgerCommand.OfFinance asked -> finance.apply(asked.command(), nowMs, effects);
-            case LedgerCommand.PayOut payOut -> payOut(payOut, nowMs, effects);
+            case LedgerCommand.PayOut payOut -> payOut(payOut, true, nowMs, effects);
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
         };
     }
@@ -66,7 +67,7 @@ public final class Ledger implements Book {
         return Reply.of(out -> out.number(upTo));
     }
 
-    private Reply payOut(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+    private Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {
         Payout known = payouts.find(Saga.key(asked.seller(), asked.id()));
         if (known != null) {
             return known.amount() == asked.amount() && known.currency().equals(asked.currency())
@@ -80,7 +81,7 @@ public final class Ledger implements Book {
         if (breakId != null) {
             return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
         }
-        return save(asked, payout, effects);
+        return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
     }
 
     /** @param breakOf gives, for a payout's key, the id of the break that shows it paid, or null */

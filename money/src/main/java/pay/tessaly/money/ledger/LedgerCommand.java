@@ -6,12 +6,15 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Transfer;
 
 /** Everything that can change a ledger shard. */
 public sealed interface LedgerCommand extends Command {
     int POST = 1;
     int PAY_OUT = 2;
+    int TRY_PAY_OUT = 3;
     int OF_FINANCE = 20;
 
     record Settle(Outcome outcome) implements LedgerCommand {
@@ -37,10 +40,35 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    record PayOut(String seller, String id, String currency, long amount) implements LedgerCommand {
+    record PayOut(String seller, String id, String currency, long amount) implements LedgerCommand, Transfer {
         @Override
         public void write(Encoder out) {
             out.number(PAY_OUT).text(seller).text(id).text(currency).number(amount);
+        }
+
+        @Override
+        public OperationRef firstAttempt() {
+            return new OperationRef(OperationRef.Kind.PAYOUT, seller, id, 1);
+        }
+
+        @Override
+        public Command unlessItFails() {
+            return new TryPayOut(this);
+        }
+
+        static PayOut read(Decoder in) {
+            return new PayOut(in.text(), in.text(), in.text(), in.number());
+        }
+    }
+
+    record TryPayOut(PayOut asked) implements LedgerCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(TRY_PAY_OUT)
+                    .text(asked.seller)
+                    .text(asked.id)
+                    .text(asked.currency)
+                    .number(asked.amount);
         }
     }
 
@@ -57,7 +85,8 @@ public sealed interface LedgerCommand extends Command {
             case SETTLE -> new Settle(Outcome.read(in));
             case OF_FINANCE -> new OfFinance(FinanceCommand.read(in));
             case POST -> new Post(in.count(), in.number(), in.number(), in.list(Entry::read));
-            case PAY_OUT -> new PayOut(in.text(), in.text(), in.text(), in.number());
+            case PAY_OUT -> PayOut.read(in);
+            case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
             default -> throw MalformedException.unknown("ledger command", tag);
         };
     }

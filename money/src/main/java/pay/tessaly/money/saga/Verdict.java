@@ -14,7 +14,9 @@ public enum Verdict implements Reply {
     BAD_CURSOR,
     TOO_MANY_OPEN,
     /** The id of a break follows it. */
-    ALREADY_PAID;
+    ALREADY_PAID,
+    /** Only for {@link Transfer#unlessItFails}. */
+    WOULD_FAIL;
 
     public static final List<Verdict> ALL = List.of(values());
 

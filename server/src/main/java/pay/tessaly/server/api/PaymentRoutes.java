@@ -12,6 +12,7 @@ import pay.tessaly.money.ledger.Payout;
 import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.server.api.Route.Access;
+import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.shard.Kinds;
 
 /** Checkouts, refunds and payouts. */
@@ -23,26 +24,33 @@ public final class PaymentRoutes {
     private static final String REFUND = "/v1/checkouts/{checkout}/refunds/{id}";
     private static final String PAYOUT = "/v1/sellers/{seller}/payouts/{id}";
 
-    public static final List<Route> ALL = List.of(
-            new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
-            new Route(
-                    "GET", CHECKOUT, Access.READ, exchange -> checkout(exchange).read()),
-            new Route(
-                    "POST",
-                    CHECKOUT + "/cancel",
-                    Access.CHECKOUT,
-                    exchange -> signal(exchange, CheckoutCommand.Action.CANCEL)),
-            new Route(
-                    "POST",
-                    CHECKOUT + "/capture",
-                    Access.CHECKOUT,
-                    exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
-            new Route("PUT", REFUND, Access.CHECKOUT, PaymentRoutes::askRefund),
-            new Route("GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
-            new Route("PUT", PAYOUT, Access.FINANCE, PaymentRoutes::payOut),
-            new Route("GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
-
     private PaymentRoutes() {}
+
+    public static List<Route> all(ResentTransfers resent) {
+        return List.of(
+                new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
+                new Route(
+                        "GET",
+                        CHECKOUT,
+                        Access.READ,
+                        exchange -> checkout(exchange).read()),
+                new Route(
+                        "POST",
+                        CHECKOUT + "/cancel",
+                        Access.CHECKOUT,
+                        exchange -> signal(exchange, CheckoutCommand.Action.CANCEL)),
+                new Route(
+                        "POST",
+                        CHECKOUT + "/capture",
+                        Access.CHECKOUT,
+                        exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
+                new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent)),
+                new Route(
+                        "GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
+                new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent)),
+                new Route(
+                        "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
+    }
 
     private static void submit(Exchange exchange) {
         checkout(exchange)
@@ -85,21 +93,28 @@ public final class PaymentRoutes {
         checkout(exchange).write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
     }
 
-    private static void askRefund(Exchange exchange) {
+    private static void askRefund(Exchange exchange, ResentTransfers resent) {
         SagaCall<Refund> call = refund(exchange);
         Fields body = exchange.body(Set.of("seller", "amount"));
-        call.write(new CheckoutCommand.AskRefund(
-                exchange.target().segment(3), exchange.target().segment(5), body.id("seller"), body.amount("amount")));
+        call.write(
+                new CheckoutCommand.AskRefund(
+                        exchange.target().segment(3),
+                        exchange.target().segment(5),
+                        body.id("seller"),
+                        body.amount("amount")),
+                resent);
     }
 
-    private static void payOut(Exchange exchange) {
+    private static void payOut(Exchange exchange, ResentTransfers resent) {
         SagaCall<Payout> call = payout(exchange);
         Fields body = exchange.body(Set.of("currency", "amount"));
-        call.write(new LedgerCommand.PayOut(
-                exchange.target().segment(3),
-                exchange.target().segment(5),
-                body.currency("currency"),
-                body.amount("amount")));
+        call.write(
+                new LedgerCommand.PayOut(
+                        exchange.target().segment(3),
+                        exchange.target().segment(5),
+                        body.currency("currency"),
+                        body.amount("amount")),
+                resent);
     }
 
     private static SagaCall<Checkout> checkout(Exchange exchange) {

@@ -62,7 +62,7 @@ public final class Problem extends RuntimeException {
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
-            case OK -> throw new IllegalArgumentException("not a problem");
+            case OK, WOULD_FAIL -> throw new IllegalArgumentException("not a problem");
         };
     }
 

@@ -9,6 +9,8 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Transfer;
+import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
 import tools.jackson.core.JsonGenerator;
@@ -62,6 +64,15 @@ final class SagaCall<S extends Saga> {
 
     void write(Command command) {
         exchange.write(shard, command, this::onSaga);
+        trace();
+    }
+
+    void write(Transfer transfer, ResentTransfers resent) {
+        resent.write(exchange, shard, transfer, this::onSaga);
+        trace();
+    }
+
+    private void trace() {
         String traceId = exchange.traceId();
         if (traceId != null) {
             exchange.lane().router().read(shard.id(), new Query.Trace(key, traceId), 0, _ -> {});

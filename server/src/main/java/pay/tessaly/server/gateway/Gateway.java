@@ -1,5 +1,6 @@
 package pay.tessaly.server.gateway;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -20,6 +21,9 @@ public interface Gateway {
 
     /** Looks for the operation that was made for a ref. It moves no money. */
     void search(OperationRef ref, Consumer<Sighting> then);
+
+    /** Like {@link #search}. It also gives the reason that the operation was sent with, or empty. */
+    void searchAny(OperationRef ref, BiConsumer<Sighting, String> then);
 
     /** Reads an operation that is known to exist. */
     void read(OperationRef ref, String operation, Consumer<Sighting> then);

@@ -18,6 +18,9 @@ public final class GatewayDesk {
     /** From deciding to send a request until it can no longer run. */
     static final long IN_FLIGHT_MS = HttpClient.UNWRITTEN_MS_MAX + Gateway.HELD_UP_MS + 1000;
 
+    /** From deciding to send a request until a search is sure to show whatever it made. */
+    public static final long UNTIL_VISIBLE_MS = IN_FLIGHT_MS + Gateway.SEARCH_LAG_MS;
+
     /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
     public static final long MIN_KEY_TTL_MS = 40_000;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -101,6 +102,11 @@ public final class HttpGateway implements Gateway {
     @Override
     public void search(OperationRef ref, Consumer<Sighting> then) {
         get(ref, "/v1/operations?reference=" + references.reference(ref), HttpGateway::readSearch, then);
+    }
+
+    @Override
+    public void searchAny(OperationRef ref, BiConsumer<Sighting, String> then) {
+        search(ref, sighting -> then.accept(sighting, ""));
     }
 
     @Override

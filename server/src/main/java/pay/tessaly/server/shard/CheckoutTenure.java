@@ -64,6 +64,8 @@ final class CheckoutTenure extends BookTenure {
         return switch (CheckoutCommand.read(command)) {
             case CheckoutCommand.Submit submit -> submit.id();
             case CheckoutCommand.AskRefund refund -> Saga.key(refund.checkout(), refund.id());
+            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
+                Saga.key(refund.checkout(), refund.id());
             default -> null;
         };
     }

@@ -51,9 +51,11 @@ final class LedgerTenure extends BookTenure {
     @Override
     @Nullable
     String sagaStartedBy(Decoder command) {
-        return LedgerCommand.read(command) instanceof LedgerCommand.PayOut payOut
-                ? Saga.key(payOut.seller(), payOut.id())
-                : null;
+        return switch (LedgerCommand.read(command)) {
+            case LedgerCommand.PayOut payOut -> Saga.key(payOut.seller(), payOut.id());
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) -> Saga.key(payOut.seller(), payOut.id());
+            default -> null;
+        };
     }
 
     @Override

@@ -1,0 +1,91 @@
+package pay.tessaly.simulation.backup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.gateway.Weather;
+import pay.tessaly.simulation.Scenario;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Sends requests again at the worst time after a restore. No answer may contradict what the gateway did. */
+public final class EarlyResends implements Scenario {
+    private static final String PAYOUT = "/v1/sellers/a/payouts/slow";
+    private static final String AMOUNT = "{\"currency\": \"USD\", \"amount\": 300}";
+    private static final String REFUND = "/v1/checkouts/refunded/refunds/r";
+    private static final String PART = "{\"seller\": \"b\", \"amount\": 400}";
+    private static final long RESEND_MS = 45_000;
+    private static final long PATIENCE_MS = 150_000;
+
+    private final World world;
+    private final Client client;
+    private final Copier copier;
+
+    public EarlyResends(World world) {
+        this.world = world;
+        client = world.client();
+        copier = new Copier(world);
+    }
+
+    @Override
+    public String unfinished() {
+        return copier.copies().isEmpty() ? "no backup is taken" : "";
+    }
+
+    @Override
+    public void inspect() {
+        Copier.Copy copy = copier.copies().getFirst();
+        Disk backup = copier.write(copy);
+        world.gateway().setWeather(Weather.INSTANT);
+        submit("sale", "a", "");
+        submit("refunded", "b", ", \"capture\": \"manual\"");
+        client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
+        expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
+        world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [25000, 25000]}"));
+        expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
+        world.gateway().setWeather(Weather.INSTANT);
+        world.machines().forEach(Machine::kill);
+        Restores.restore(world, copy, backup);
+
+        for (String kind : List.of("payouts", "refunds")) {
+            Reply resumed = client.await("POST", "/v1/intake/" + kind + "/resume", "");
+            Violation.unless(resumed.isSuccess(), "%s can't be resumed: %s", kind, resumed);
+        }
+        submit("refunded", "b", ", \"capture\": \"manual\"");
+        resendUntilThePayoutIsNamed();
+        client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
+        expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
+        expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
+        expect(client.await("PUT", REFUND + "2", PART.replace("400", "700")), "reason", "exceeds_captured");
+    }
+
+    /** The restored books lack the sale that covered the payout, and the capture that the refund is of. */
+    private void resendUntilThePayoutIsNamed() {
+        Map<String, Reply> latest = new TreeMap<>();
+        long startMs = world.time().nowMs();
+        do {
+            Violation.unless(
+                    world.time().nowMs() < startMs + PATIENCE_MS, "the payout's break was never named: %s", latest);
+            client.call("PUT", PAYOUT, AMOUNT, reply -> latest.put(PAYOUT, reply));
+            client.call("PUT", REFUND, PART, reply -> latest.put(REFUND, reply));
+            world.time().passMs(1000);
+            latest.values()
+                    .forEach(reply -> Violation.unless(!reply.isSuccess(), "the gateway made this one: %s", reply));
+        } while (world.time().nowMs() < startMs + RESEND_MS
+                || latest.values().stream()
+                        .noneMatch(reply -> reply.text("code").equals("already_paid")));
+    }
+
+    private Reply submit(String id, String seller, String more) {
+        return client.await("PUT", "/v1/checkouts/" + id + "?wait=3", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "%s", "amount": 1000}]%s}""".formatted(seller, more));
+    }
+
+    private static void expect(Reply reply, String field, String value) {
+        Violation.unless(reply.text(field).equals(value), "%s should be %s: %s", field, value, reply);
+    }
+}
