@@ -25,6 +25,7 @@ const ACTIVITIES = {
 /** @type {Record<string, string>} */
 const RESULTS = {
   no_answer: "got no definite answer",
+  rejected: "was rejected by the gateway",
   error: "got an error",
   throttled: "was throttled",
   pending: "found it pending",

@@ -18,6 +18,7 @@ import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
 import pay.tessaly.simulation.payments.Payments;
+import pay.tessaly.simulation.payments.Rejections;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.ScaleSuites;
@@ -49,6 +50,12 @@ public final class Suites {
                             time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(40_000),
                             world -> List.of(new Faults(world), new Restores(world))),
                     12),
+            new Listed(
+                    new Suite(
+                            "rejections",
+                            time -> Shape.small(time).withShards(1, 1),
+                            world -> List.of(new Rejections(world))),
+                    4),
             new Listed(new Suite("bad-packets", Shape::small, world -> standard(world, new BadPackets(world))), 20),
             new Listed(
                     new Suite(

@@ -9,8 +9,8 @@ import pay.tessaly.server.shard.Inspection;
 enum Cause {
     GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
             + "The call is repeated under the same key until the answer is definite."),
-    GATEWAY_ERROR("The call's key gives an error. The operation is searched for, "
-            + "and gets a new key only once the old one provably moved no money."),
+    GATEWAY_ERROR("The gateway answers the call with an error. The operation is searched for, "
+            + "and gets a new key, or counts as declined, only once the old key provably moved no money."),
     GATEWAY_RATE_LIMIT("The gateway is at its rate limit, and the call is waiting for its turn."),
     GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
     GATEWAY_CALL("A call to the gateway is under way, and its answer isn't overdue yet."),
@@ -37,7 +37,7 @@ enum Cause {
     private static Cause of(CallProgress call) {
         return switch (call.lastResult()) {
             case NO_ANSWER -> GATEWAY_NOT_ANSWERING;
-            case ERROR -> GATEWAY_ERROR;
+            case ERROR, REJECTED -> GATEWAY_ERROR;
             case THROTTLED -> GATEWAY_RATE_LIMIT;
             case PENDING -> GATEWAY_PENDING;
             case NOT_FOUND -> call.outcomeUnknown() ? GATEWAY_ERROR : GATEWAY_CALL;

@@ -19,10 +19,10 @@ public interface Gateway {
     /** Asks for the operation, under a key that depends only on the call's ref. */
     void send(GatewayCall call, Consumer<Sighting> then);
 
-    /** Looks for the operation that was made for a ref. It moves no money. */
-    void search(OperationRef ref, Consumer<Sighting> then);
+    /** Looks for the operation that was made for a call. It moves no money. */
+    void search(GatewayCall call, Consumer<Sighting> then);
 
-    /** Like {@link #search}. It also gives the reason that the operation was sent with, or empty. */
+    /** Like {@link #search}, whatever the amount. It also gives the reason that the operation was sent with, or empty. */
     void searchAny(OperationRef ref, BiConsumer<Sighting, String> then);
 
     /** Reads an operation that is known to exist. */

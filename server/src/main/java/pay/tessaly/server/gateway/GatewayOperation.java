@@ -4,6 +4,7 @@ import java.util.Locale;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -69,6 +70,13 @@ public record GatewayOperation(
                 currency.toUpperCase(Locale.ROOT),
                 amount,
                 known.isLateFact() ? checkedId(parent) : "");
+    }
+
+    /** Given that it has the call's reference: whether it may be the call's. Only a field that is there can rule that out. */
+    boolean isFor(GatewayCall call) {
+        return !isLateFact()
+                && (amount <= 0 || amount == call.amount())
+                && (currency.isEmpty() || currency.equalsIgnoreCase(call.currency()));
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */

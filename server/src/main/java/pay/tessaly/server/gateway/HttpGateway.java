@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.HashRange;
@@ -100,13 +101,17 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void search(OperationRef ref, Consumer<Sighting> then) {
-        get(ref, "/v1/operations?reference=" + references.reference(ref), HttpGateway::readSearch, then);
+    public void search(GatewayCall call, Consumer<Sighting> then) {
+        find(call.ref(), body -> readSearch(body, operation -> operation.isFor(call)), then);
     }
 
     @Override
     public void searchAny(OperationRef ref, BiConsumer<Sighting, String> then) {
-        search(ref, sighting -> then.accept(sighting, ""));
+        find(ref, body -> readSearch(body, _ -> true), sighting -> then.accept(sighting, ""));
+    }
+
+    private void find(OperationRef ref, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
+        get(ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
     }
 
     @Override
@@ -133,7 +138,11 @@ public final class HttpGateway implements Gateway {
                 case 200, 202 -> reader.apply(response.body());
                 case 429, 503 -> Sighting.Nothing.THROTTLED;
                 case 500 -> method.equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
-                case 400, 401, 404, 422 -> complain(ref, method, "status " + response.status());
+                case 400, 404, 422 -> {
+                    complain(ref, method, "status " + response.status());
+                    yield method.equals("POST") ? Sighting.Nothing.REJECTED : Sighting.Nothing.NO_ANSWER;
+                }
+                case 401 -> complain(ref, method, "status 401");
                 default -> Sighting.Nothing.NO_ANSWER;
             };
         } catch (JacksonException | MalformedException _) {
@@ -161,11 +170,17 @@ public final class HttpGateway implements Gateway {
         }
     }
 
-    private static Sighting readSearch(byte[] body) {
+    private static Sighting readSearch(byte[] body, Predicate<GatewayOperation> wanted) {
         try (JsonParser parser = Json.field(body, "operations", JsonToken.START_ARRAY)) {
-            return parser.nextToken() == JsonToken.END_ARRAY
-                    ? Sighting.Nothing.NOT_FOUND
-                    : GatewayOperation.read(parser).sighting();
+            Sighting otherwise = Sighting.Nothing.NOT_FOUND;
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                GatewayOperation operation = GatewayOperation.read(parser);
+                if (wanted.test(operation)) {
+                    return operation.sighting();
+                }
+                otherwise = Sighting.Nothing.REFERENCE_TAKEN;
+            }
+            return otherwise;
         }
     }
 }

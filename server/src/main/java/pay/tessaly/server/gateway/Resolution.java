@@ -27,6 +27,9 @@ final class Resolution {
     /** A pending operation usually calls back before this. */
     private static final long FIRST_POLL_MS = 2000;
 
+    /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
+    private static final long REJECTED_FOR_GOOD_MS = 10_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Driver driver;
@@ -44,8 +47,11 @@ final class Resolution {
     private long safeUntilMs;
     private long lastSentMs;
 
-    /** For a spoiled key: a search that starts at this time or later, and finds nothing, proves the key dead. */
+    /** Once set, nothing is sent. A search that starts at this time or later, and finds nothing, proves the key dead. */
     private long provableAtMs = NEVER;
+
+    private long firstRejectedMs = NEVER;
+    private boolean givenUp;
 
     private @Nullable String pending;
     private int pauses;
@@ -67,7 +73,9 @@ final class Resolution {
     Resolution(Driver driver, GatewayCall call, long ageMs, boolean searchFirst) {
         this.driver = driver;
         this.call = call;
-        firstWindowEndMs = driver.loop().nowMs() + driver.desk().safeWindowMs() - ageMs;
+        // Any earlier leader has stopped sending by now.
+        lastSentMs = driver.loop().nowMs();
+        firstWindowEndMs = lastSentMs + driver.desk().safeWindowMs() - ageMs;
         safeUntilMs = searchFirst ? Long.MIN_VALUE : firstWindowEndMs;
         driver.desk().opened(this);
     }
@@ -136,13 +144,13 @@ final class Resolution {
         Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
         requests++;
         if (!signsOfUndoing.isEmpty()) {
-            gateway.search(signsOfUndoing.getFirst(), sighting -> onSignOfUndoing(sighting, nowMs));
+            gateway.searchAny(signsOfUndoing.getFirst(), (sighting, _) -> onSignOfUndoing(sighting, nowMs));
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call.ref(), pending, then);
         } else if (provableAtMs != NEVER || nowMs >= safeUntilMs) {
             activity = Activity.SEARCHING;
-            gateway.search(call.ref(), then);
+            gateway.search(call, then);
         } else {
             lastSentMs = nowMs;
             activity = Activity.SENDING;
@@ -181,6 +189,11 @@ final class Resolution {
             }
             case Sighting.Nothing.NOT_FOUND -> onNotFound(askedMs);
             case Sighting.Nothing.KEY_SPOILED -> onSpoiled();
+            case Sighting.Nothing.REJECTED -> onRejected(askedMs);
+            case Sighting.Nothing.REFERENCE_TAKEN -> {
+                giveUp();
+                onNotFound(askedMs);
+            }
             case Sighting.Nothing.THROTTLED -> retry(0);
             case Sighting.Nothing.NO_ANSWER -> {
                 markUnknown();
@@ -198,6 +211,23 @@ final class Resolution {
         retry(Gateway.SEARCH_LAG_MS + SLACK_MS);
     }
 
+    /** An earlier copy may have made the operation, so a search comes next. */
+    private void onRejected(long askedMs) {
+        firstRejectedMs = Math.min(firstRejectedMs, askedMs);
+        safeUntilMs = Long.MIN_VALUE;
+        if (askedMs - firstRejectedMs >= REJECTED_FOR_GOOD_MS) {
+            giveUp();
+        }
+        markUnknown();
+        retry(0);
+    }
+
+    /** The call will count as declined, unless a copy that is still held up makes the operation. */
+    private void giveUp() {
+        givenUp = true;
+        provableAtMs = lastSentMs + GatewayDesk.UNTIL_VISIBLE_MS + SLACK_MS;
+    }
+
     private void onNotFound(long askedMs) {
         if (provableAtMs == NEVER) {
             if (isAuthorization() && !over) {
@@ -208,7 +238,8 @@ final class Resolution {
         } else if (askedMs < provableAtMs) {
             retry(0);
         } else if (!over) {
-            driver.report(this, new Outcome(call.ref(), Outcome.Result.KEY_DEAD, ""));
+            driver.report(
+                    this, new Outcome(call.ref(), givenUp ? Outcome.Result.DECLINED : Outcome.Result.KEY_DEAD, ""));
         }
     }
 

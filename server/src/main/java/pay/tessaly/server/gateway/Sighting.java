@@ -20,6 +20,10 @@ public sealed interface Sighting {
         NOT_FOUND,
         /** The key gives only an error from now on. The operation exists already, or never will while the key is remembered. */
         KEY_SPOILED,
+        /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
+        REJECTED,
+        /** A search found only an operation for another amount, as when an id that a restore forgot is used anew. */
+        REFERENCE_TAKEN,
         /** The gateway is over its capacity. */
         THROTTLED,
         /** No answer, or one that says nothing. */
@@ -32,6 +36,7 @@ public sealed interface Sighting {
             case Pending _ -> Meters.CallResult.PENDING;
             case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
             case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
+            case Nothing.REJECTED, Nothing.REFERENCE_TAKEN -> Meters.CallResult.REJECTED;
             case Nothing.THROTTLED -> Meters.CallResult.THROTTLED;
             case Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
         };

@@ -27,7 +27,8 @@ public final class Meters {
         NOT_FOUND,
         ERROR,
         THROTTLED,
-        NO_ANSWER
+        NO_ANSWER,
+        REJECTED
     }
 
     /** The counters of one route. */

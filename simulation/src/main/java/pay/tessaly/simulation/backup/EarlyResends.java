@@ -11,10 +11,12 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
 
 /** Sends requests again at the worst time after a restore. No answer may contradict what the gateway did. */
 public final class EarlyResends implements Scenario {
     private static final String PAYOUT = "/v1/sellers/a/payouts/slow";
+    private static final String RUN_PAYOUT = "/v1/sellers/b/payouts/run-monday";
     private static final String AMOUNT = "{\"currency\": \"USD\", \"amount\": 300}";
     private static final String REFUND = "/v1/checkouts/refunded/refunds/r";
     private static final String PART = "{\"seller\": \"b\", \"amount\": 400}";
@@ -45,12 +47,14 @@ public final class EarlyResends implements Scenario {
         submit("refunded", "b", ", \"capture\": \"manual\"");
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
+        expect(client.await("PUT", RUN_PAYOUT + "?wait=3", AMOUNT), "status", "paid");
         world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [25000, 25000]}"));
         expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
         world.gateway().setWeather(Weather.INSTANT);
         world.machines().forEach(Machine::kill);
         Restores.restore(world, copy, backup);
 
+        chargeTheRunsPayout();
         for (String kind : List.of("payouts", "refunds")) {
             Reply resumed = client.await("POST", "/v1/intake/" + kind + "/resume", "");
             Violation.unless(resumed.isSuccess(), "%s can't be resumed: %s", kind, resumed);
@@ -61,6 +65,24 @@ public final class EarlyResends implements Scenario {
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
         expect(client.await("PUT", REFUND + "2", PART.replace("400", "700")), "reason", "exceeds_captured");
+
+        // A payout run that is made again uses its id for whatever the balance is by then.
+        client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200"));
+        world.time().passMs(RESEND_MS);
+        expect(client.await("GET", RUN_PAYOUT, ""), "reason", "declined");
+    }
+
+    private void chargeTheRunsPayout() {
+        for (int tries = 0; client.get("/v1/restore").path("open_payout_breaks").asInt() == 0; tries++) {
+            Violation.unless(tries < 100, "no break names the payout of the run");
+            world.time().passMs(200);
+        }
+        for (JsonNode found : client.get("/v1/reconciliation/breaks").path("breaks")) {
+            if (found.path("type").asString().equals("payout")) {
+                String path = "/v1/reconciliation/breaks/" + found.path("id").asString() + "/resolve";
+                client.await("POST", path, "{\"resolution\": \"seller\", \"note\": \"restore\"}");
+            }
+        }
     }
 
     /** The restored books lack the sale that covered the payout, and the capture that the refund is of. */

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.gateway.DumpPage;
 import pay.tessaly.gateway.OperationRecord;
@@ -31,11 +33,21 @@ public final class CardGateway implements Surroundings {
     private final Handler handler;
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
 
+    private Function<Request, @Nullable Response> interceptor = _ -> null;
+
     CardGateway(World world) {
         this.world = world;
         time = world.time();
         gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, time.random().nextLong(), 1);
-        handler = gateway.handler(this);
+        Handler rules = gateway.handler(this);
+        handler = (request, respond) -> {
+            Response instead = interceptor.apply(request);
+            if (instead == null) {
+                rules.handle(request, respond);
+            } else {
+                respond.accept(instead);
+            }
+        };
         gateway.schedule(
                 new Schedule(
                         List.of(Weather.INSTANT),
@@ -49,6 +61,11 @@ public final class CardGateway implements Surroundings {
 
     public void setWeather(Weather weather) {
         gateway.schedule(Schedule.steady(weather), nowUs());
+    }
+
+    /** From now on, a request that this has an answer for never reaches the gateway's rules. */
+    public void intercept(Function<Request, @Nullable Response> answers) {
+        interceptor = answers;
     }
 
     /** Tells the listener of each call at the moment that a node starts it. */
