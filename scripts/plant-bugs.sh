@@ -8,13 +8,10 @@ trap 'rm -rf "$scratch"' EXIT
 wanted=" $* "
 missed=0
 
-# These need a rarer run than a few thousand seeds give, so they are planted only when named.
-rare=" no-peer-term no-nonce no-wait-after-start stand-within-lease "
-
 # plant NAME SUITE FILE OLD NEW [OLD NEW...]
 plant() {
   local name=$1 suite=$2 file source first
-  [[ ($wanted == "  " && $rare != *" $name "*) || $wanted == *" $name "* ]] || return 0
+  [[ $wanted == "  " || $wanted == *" $name "* ]] || return 0
   file=$(find ./*/src/main -path "*/$3.java")
   source=$(<"$file")
   shift 3
@@ -65,17 +62,17 @@ plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(re
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule 'reports.size() < Shard.SLOTS - 1' false
-plant no-peer-term elections replica/RestartRule 'log.raiseTerm(each.term)' '{}'
-plant no-nonce elections replica/RestartRule 'report.nonce != nonce || ' ''
+plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
+plant no-nonce close-calls replica/RestartRule 'report.nonce != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
 plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
 
 # The fence, a part at a time.
 plant long-lease elections replica/Leadership '< Consensus.LEASE_MS' '< 1000'
 plant lease-from-answer elections replica/Leadership 'confirmedMs = round.sentMs' 'confirmedMs = loop.nowMs()'
-plant no-wait-after-start elections raft/Consensus 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
+plant no-wait-after-start close-calls raft/Consensus 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
-plant stand-within-lease elections raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
+plant stand-within-lease close-calls raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \

@@ -22,6 +22,7 @@ import pay.tessaly.simulation.payments.Rejections;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.ScaleSuites;
+import pay.tessaly.simulation.script.CloseCalls;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -86,6 +87,12 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, 1).withFaultyMs(6000),
                             world -> payments(world, 150, new StaleLeader(world))),
                     20),
+            new Listed(
+                    new Suite(
+                            "close-calls",
+                            time -> electionShape(time).withFaultyMs(time.between(1000, 2000)),
+                            world -> List.of(new CloseCalls(world), new ReplicasAgree(world))),
+                    80),
             new Listed(new Suite("double-loss", Suites::lossShape, Suites::doubleLoss), 50),
             new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));

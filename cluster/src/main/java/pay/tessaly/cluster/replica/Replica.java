@@ -257,6 +257,7 @@ final class Replica {
                 : new Inspection(
                         store.log().term(),
                         voter != null && voter.isLeader(),
+                        voter != null && voter.holdsLease(),
                         store.log().applied(),
                         service,
                         store.archive());

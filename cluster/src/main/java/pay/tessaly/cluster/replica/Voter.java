@@ -289,6 +289,10 @@ final class Voter implements Consensus.Owner {
         return consensus != null && consensus.isLeader();
     }
 
+    boolean holdsLease() {
+        return leadership != null && leadership.holdsLease();
+    }
+
     ReplicaStatus status() {
         State state;
         if (isReplaced()) {

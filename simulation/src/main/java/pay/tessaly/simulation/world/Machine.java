@@ -181,7 +181,7 @@ public final class Machine {
         acceptDataLoss = accepts;
     }
 
-    void receive(Machine from, byte[] packet) {
+    public void receive(Machine from, byte[] packet) {
         if (isUp()) {
             Node node = node();
             time.any(loops).strand.enter(() -> node.receive(from.address(), packet));

@@ -21,12 +21,18 @@ public final class Wires {
         void onPacket(Machine from, Machine to, int bytes);
     }
 
+    /** Gives what is left of a packet. */
+    public interface Censor {
+        byte[] cut(Machine from, Machine to, byte[] packet);
+    }
+
     private record Active(Trouble trouble, List<Runnable> held) {}
 
     private final Timeline time;
     private final long latencyUs;
     private final List<Active> troubles = new ArrayList<>();
     private Watcher watcher = (_, _, _) -> {};
+    private Censor censor = (_, _, packet) -> packet;
     private long quietAtUs;
     private UnaryOperator<byte[]> forger = _ -> new byte[0];
 
@@ -37,6 +43,10 @@ public final class Wires {
 
     public void watch(Watcher next) {
         watcher = next;
+    }
+
+    public void censorWith(Censor next) {
+        censor = next;
     }
 
     /** Returns what ends the trouble. */
@@ -59,7 +69,8 @@ public final class Wires {
         return troubles.isEmpty() && time.nowUs() > quietAtUs;
     }
 
-    void send(Machine from, Machine to, byte[] packet) {
+    void send(Machine from, Machine to, byte[] whole) {
+        byte[] packet = censor.cut(from, to, whole);
         time.witness(Arrays.hashCode(packet));
         watcher.onPacket(from, to, packet.length);
         byte[] forged = forger.apply(packet);
