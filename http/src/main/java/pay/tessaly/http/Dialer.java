@@ -54,7 +54,8 @@ record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
         Channel channel = connecting.channel();
         connecting.addListener(_ -> {
             if (!connecting.isSuccess()) {
-                onFailure.accept(connecting.cause());
+                // If no socket could be made, Netty says so on a thread of its own.
+                loop.execute(() -> onFailure.accept(connecting.cause()));
             } else if (tls == null) {
                 onOpen.accept(channel);
             } else {

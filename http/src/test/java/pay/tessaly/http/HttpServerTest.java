@@ -136,6 +136,11 @@ class HttpServerTest {
                 var client = new HttpClient(fixture.clientLoop, base, tls, protocol);
                 checkWithJdkClient(jdkTls, base, protocol == Protocol.HTTP_2 ? Version.HTTP_2 : Version.HTTP_1_1);
                 assertThat(fixture.post(client, "/large", new byte[9]).body()).hasSize(3 << 20);
+                URI otherName = URI.create("https://localhost:" + fixture.server.port());
+                var misled = new HttpClient(fixture.clientLoop, otherName, tls, protocol);
+                assertThat(fixture.post(misled, "/", new byte[1]).status())
+                        .as("a name that the certificate lacks")
+                        .isZero();
             }
             var untrusting = new HttpClient(fixture.clientLoop, base, null);
             assertThat(fixture.post(untrusting, "/", new byte[1]).status()).isZero();

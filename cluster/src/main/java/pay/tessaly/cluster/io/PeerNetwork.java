@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -159,7 +160,7 @@ public final class PeerNetwork implements Network {
     }
 
     private void connect(int loop, String address, InetSocketAddress found, Link link) {
-        Channel dialled = new Bootstrap()
+        ChannelFuture dialled = new Bootstrap()
                 .group(loops.get(loop))
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
@@ -174,9 +175,15 @@ public final class PeerNetwork implements Network {
                     link.waiting.forEach(packet -> send(loop, address, packet));
                     link.waiting.clear();
                 }))
-                .connect(found)
-                .channel();
-        dialled.closeFuture().addListener(_ -> redialLater(loop, address));
+                .connect(found);
+        dialled.addListener(_ -> {
+            // If no socket could be made, the channel is a stand-in that never closes.
+            if (dialled.isSuccess()) {
+                dialled.channel().closeFuture().addListener(_ -> redialLater(loop, address));
+            } else {
+                redialLater(loop, address);
+            }
+        });
     }
 
     private void redialLater(int loop, String address) {
