@@ -18,7 +18,6 @@ import pay.tessaly.simulation.world.World;
 /** The gateway rejects requests with a 4xx. A payment must end within a minute, and fail only if no money moved. */
 public final class Rejections implements Scenario {
     private static final long SETTLE_MS = 60_000;
-    private static final Predicate<Request> WRITES = request -> request.method().equals("POST");
 
     private final World world;
     private final Client client;
@@ -44,7 +43,7 @@ public final class Rejections implements Scenario {
         expectAfter(0, "/v1/checkouts/half", "status", "compensated");
         expectAfter(0, "/v1/sellers/a/payouts/never", "reason", "declined");
 
-        reject(status, WRITES);
+        reject(status, Rejections::isWrite);
         payOut("brief");
         world.time().passMs(5000);
         reject(status, _ -> false);
@@ -54,7 +53,7 @@ public final class Rejections implements Scenario {
         payOut("held-up");
         world.time().passMs(1000);
         world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1}"));
-        reject(status, WRITES);
+        reject(status, Rejections::isWrite);
         expectAfter(SETTLE_MS, "/v1/sellers/a/payouts/held-up", "status", "paid");
 
         // A wrong key or a wrong address says nothing about any one request.
@@ -88,5 +87,9 @@ public final class Rejections implements Scenario {
         world.time().passMs(waitMs);
         var found = client.get(path);
         Violation.unless(found.path(field).asString("").equals(value), "%s should be %s: %s", field, value, found);
+    }
+
+    private static boolean isWrite(Request request) {
+        return request.method().equals("POST");
     }
 }
