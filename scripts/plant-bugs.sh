@@ -50,13 +50,15 @@ plant call-not-driven console gateway/Driver 'if (group.add(outcome)) {' 'open.r
 
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
-plant no-search-first restore gateway/Driver 'keyAgeMs, forgotten)' '0, false)'
-plant outwait-every-key resend gateway/Driver 'keyAgeMs, forgotten)' 'forgotten ? Long.MAX_VALUE / 4 : keyAgeMs, forgotten)'
-plant give-up-while-searching resend shard/CheckoutTenure 'return driver.mayHaveCompleted(id)' 'return false'
+plant no-search-first restore gateway/Driver 'keyAgeMs, forgotten)' '0, null)'
+plant outwait-every-key resend gateway/Driver 'keyAgeMs, forgotten)' 'forgotten != null ? Long.MAX_VALUE / 4 : keyAgeMs, forgotten)'
+plant give-up-while-searching resend shard/CheckoutTenure 'driver.recovery().isLookingUp(checkout)' false
 plant fail-unasked early-resend backup/ResentTransfers '!Restored.searchesFirst(exchange.placement())' true
-plant fail-while-held-up early-resend backup/ResentTransfers 'startedMs + GatewayDesk.UNTIL_VISIBLE_MS' startedMs
+plant fail-while-held-up early-resend backup/ResentTransfers '!desk.seesAllSentBeforeItOpened()' false
 plant fail-unsearched early-resend backup/ResentTransfers 'requireUnpaid(sighting);' ''
-plant no-undo-search restore gateway/Resolution '!signsOfUndoing.isEmpty()' false
+plant no-undo-search restore gateway/Resolution 'forgotten.hasSignsToSearch()' false
+plant reason-forgotten early-resend gateway/Recovery 'reasonNamed(reason))' 'Checkout.Reason.CANCELED)'
+plant cancel-while-held early-resend gateway/Recovery 'checkout.phase().isUndecided()' 'checkout.phase() != Checkout.Phase.HELD'
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 
 # The restart rule, a part at a time.

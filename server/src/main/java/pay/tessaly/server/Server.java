@@ -64,9 +64,7 @@ public final class Server {
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
-        ResentTransfers resent = new ResentTransfers(
-                lane -> deskOf(lane).gateway(), host.loops().getFirst().nowMs());
-        routes = Routes.of(config, node, meters, resent, sandbox);
+        routes = Routes.of(config, node, meters, new ResentTransfers(this::deskOf), sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 

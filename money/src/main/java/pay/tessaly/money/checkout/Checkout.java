@@ -42,7 +42,7 @@ public final class Checkout implements Saga {
 
         static final List<Phase> ALL = List.of(values());
 
-        boolean isUndecided() {
+        public boolean isUndecided() {
             return compareTo(POSTING) < 0;
         }
     }
@@ -63,7 +63,6 @@ public final class Checkout implements Saga {
     private final CheckoutSteps steps;
     private final long createdAtMs;
     private Phase phase = Phase.AUTHORIZING;
-    private Reason reason = Reason.NONE;
     private int version = 1;
     private boolean captureAsked;
     private int unposted;
@@ -85,12 +84,12 @@ public final class Checkout implements Saga {
         return checkout;
     }
 
-    Verdict cancel(Context context) {
+    Verdict cancel(Reason why, Context context) {
         if (phase == Phase.POSTING || phase == Phase.COMPLETED) {
             return Verdict.ALREADY_COMPLETED;
         }
         if (phase.isUndecided()) {
-            giveUp(Reason.CANCELED);
+            giveUp(why);
             advance(context);
         }
         return Verdict.OK;
@@ -104,7 +103,7 @@ public final class Checkout implements Saga {
             }
             advance(context);
         }
-        return captureAsked || reason == Reason.NONE ? Verdict.OK : Verdict.ALREADY_COMPENSATED;
+        return captureAsked || reason() == Reason.NONE ? Verdict.OK : Verdict.ALREADY_COMPENSATED;
     }
 
     Verdict expire(Context context) {
@@ -148,7 +147,7 @@ public final class Checkout implements Saga {
     private void giveUp(Reason why) {
         if (phase.isUndecided()) {
             phase = Phase.UNDOING;
-            reason = why;
+            steps.reason = why;
         }
     }
 
@@ -247,7 +246,7 @@ public final class Checkout implements Saga {
     }
 
     public Reason reason() {
-        return reason;
+        return steps.reason;
     }
 
     public long createdAtMs() {
@@ -273,7 +272,7 @@ public final class Checkout implements Saga {
         steps.write(out);
         out.number(createdAtMs)
                 .choice(phase)
-                .choice(reason)
+                .choice(reason())
                 .number(version)
                 .flag(captureAsked)
                 .number(unposted);
@@ -284,7 +283,7 @@ public final class Checkout implements Saga {
         Order order = Order.read(in);
         Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, () -> Step.read(in)), in.number());
         checkout.phase = in.choice(Phase.ALL);
-        checkout.reason = in.choice(Reason.ALL);
+        checkout.steps.reason = in.choice(Reason.ALL);
         checkout.version = in.count();
         checkout.captureAsked = in.flag();
         checkout.unposted = in.count();

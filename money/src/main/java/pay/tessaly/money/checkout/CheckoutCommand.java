@@ -17,6 +17,7 @@ public sealed interface CheckoutCommand extends Command {
     int POSTED = 4;
     int CAPTURED = 5;
     int TRY_REFUND = 6;
+    int UNDO = 7;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -74,6 +75,14 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** The gateway shows that the checkout was being undone, for this reason, before a restore. */
+    record Undo(String id, Checkout.Reason reason) implements CheckoutCommand {
+        @Override
+        public void write(Encoder out) {
+            out.number(UNDO).text(id).choice(reason);
+        }
+    }
+
     record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand, Transfer {
         @Override
         public void write(Encoder out) {
@@ -120,6 +129,7 @@ public sealed interface CheckoutCommand extends Command {
             case SETTLE -> new Settle(Outcome.read(in));
             case SUBMIT -> new Submit(in.text(), Order.read(in));
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
+            case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case POSTED -> new Posted(in.count(), in.number());

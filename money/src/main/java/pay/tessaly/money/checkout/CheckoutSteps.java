@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public final class CheckoutSteps implements Encodable {
     private final Step voiding;
     private final Step[] captures;
     private final Step[] reversals;
+
+    /** The checkout's, kept here because the calls that undo it carry it. */
+    Checkout.Reason reason = Checkout.Reason.NONE;
 
     CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
         this.checkout = checkout;
@@ -105,7 +109,11 @@ public final class CheckoutSteps implements Encodable {
         String subject = kind == Kind.AUTHORIZATION
                 ? order.paymentMethod()
                 : (kind == Kind.REVERSAL ? captures[leg] : authorization).operation();
-        action.accept(step.call(kind, checkout, seller, amount, order.currency(), subject));
+        GatewayCall call = step.call(kind, checkout, seller, amount, order.currency(), subject);
+        action.accept(
+                kind == Kind.VOID || kind == Kind.REVERSAL
+                        ? call.because(reason.name().toLowerCase(Locale.ROOT))
+                        : call);
     }
 
     @Override

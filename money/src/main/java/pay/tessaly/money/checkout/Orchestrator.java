@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -47,7 +48,10 @@ public final class Orchestrator implements Book {
                 yield Verdict.OK;
             }
             case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
-            case CheckoutCommand.Signal signal -> signal(signal, context);
+            case CheckoutCommand.Signal signal ->
+                change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
+            case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
+                change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.AskRefund asked -> refund(asked, true, context);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refund(asked, false, context);
         };
@@ -109,17 +113,21 @@ public final class Orchestrator implements Book {
         }
     }
 
-    private Reply signal(CheckoutCommand.Signal signal, Context context) {
-        Checkout checkout = checkouts.find(signal.id());
+    private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
+        return switch (action) {
+            case CANCEL -> checkout.cancel(Checkout.Reason.CANCELED, context);
+            case CAPTURE -> checkout.capture(context);
+            case EXPIRE -> checkout.expire(context);
+        };
+    }
+
+    private Reply change(String id, Function<Checkout, Verdict> event, Context context) {
+        Checkout checkout = checkouts.find(id);
         if (checkout == null) {
             return Verdict.NOT_FOUND;
         }
         int versionBefore = checkout.version();
-        Verdict verdict = switch (signal.action()) {
-            case CANCEL -> checkout.cancel(context);
-            case CAPTURE -> checkout.capture(context);
-            case EXPIRE -> checkout.expire(context);
-        };
+        Verdict verdict = event.apply(checkout);
         if (checkout.version() != versionBefore) {
             checkouts.changed(checkout, context.effects());
         }

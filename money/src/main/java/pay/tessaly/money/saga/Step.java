@@ -46,7 +46,7 @@ public final class Step implements Encodable {
 
     public GatewayCall call(
             OperationRef.Kind kind, String owner, String part, long amount, String currency, String subject) {
-        return new GatewayCall(new OperationRef(kind, owner, part, attempt), sinceMs, amount, currency, subject);
+        return new GatewayCall(new OperationRef(kind, owner, part, attempt), sinceMs, amount, currency, subject, "");
     }
 
     public boolean isUnused() {

@@ -10,17 +10,14 @@ import pay.tessaly.money.saga.Transfer;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
-import pay.tessaly.server.gateway.Gateway;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.Sighting;
 
 /**
  * Keeps a restored cluster from saving as failed a refund or payout that the gateway made after the backup. The books
  * can't tell, so a failure is saved only once the gateway has shown that no money moved.
- *
- * @param startedMs when this node started, by which time the old cluster had stopped
  */
-public record ResentTransfers(Function<Lane, Gateway> gateways, long startedMs) {
+public record ResentTransfers(Function<Lane, GatewayDesk> desks) {
     /** Like {@link Exchange#write}. */
     public void write(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
         if (!Restored.searchesFirst(exchange.placement())) {
@@ -47,10 +44,11 @@ public record ResentTransfers(Function<Lane, Gateway> gateways, long startedMs) 
     }
 
     private void whenUnpaid(Exchange exchange, Transfer transfer, Runnable then) {
-        if (exchange.lane().loop().nowMs() < startedMs + GatewayDesk.UNTIL_VISIBLE_MS) {
+        GatewayDesk desk = desks.apply(exchange.lane());
+        if (!desk.seesAllSentBeforeItOpened()) {
             throw Problem.unavailable("the cluster was restored, and can't yet be sure that this wasn't paid before");
         }
-        gateways.apply(exchange.lane())
+        desk.gateway()
                 .searchAny(
                         transfer.firstAttempt(),
                         (sighting, _) -> exchange.run(() -> {
@@ -63,7 +61,7 @@ public record ResentTransfers(Function<Lane, Gateway> gateways, long startedMs) 
         boolean declined = sighting instanceof Sighting.Decided decided && !decided.succeeded();
         if (!declined && sighting != Sighting.Nothing.NOT_FOUND) {
             throw Problem.unavailable(
-                    sighting instanceof Sighting.Nothing
+                    !sighting.isOperation()
                             ? "the cluster was restored, and the gateway doesn't say whether this was paid before"
                             : "the gateway took this before the restore, and the books have yet to catch up;"
                                     + " send it again under the same id, a refund after its checkout");

@@ -1,18 +1,14 @@
 package pay.tessaly.server.gateway;
 
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
-import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -31,17 +27,8 @@ public final class Driver {
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
     private final Map<OperationRef, Resolution> open = new HashMap<>();
+    private final Recovery recovery;
     private @Nullable CaptureGroup latestGroup;
-
-    /** When the backup was taken, in a cluster that is recovering from one. */
-    private final Supplier<OptionalLong> restoredFromMs;
-
-    /** In a restored cluster, open checkouts that had no authorization at the gateway, and so nothing else either. */
-    private final Set<String> provedNew = new HashSet<>();
-
-    /** In a restored cluster, open checkouts with a call that the old cluster never got an outcome for. */
-    private final Set<String> provedUnfinished = new HashSet<>();
-
     private boolean ended;
 
     public Driver(
@@ -50,7 +37,7 @@ public final class Driver {
             Leader leader,
             Supplier<OptionalLong> restoredFromMs,
             Consumer<Command> toNextLeader) {
-        this.restoredFromMs = restoredFromMs;
+        recovery = new Recovery(desk, leader, restoredFromMs);
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -82,61 +69,15 @@ public final class Driver {
     }
 
     private Resolution add(GatewayCall call, long ageMs) {
-        boolean forgotten = mayBeForgotten(call.ref());
-        // The old cluster can't have used a key before both the intent and the backup.
-        long keyAgeMs = forgotten
-                ? mostAgeMs(Math.min(call.sinceMs(), restoredFromMs.get().orElseThrow()))
-                : ageMs;
+        Recovery.Forgotten forgotten = recovery.asForgotten(call);
+        long keyAgeMs = forgotten == null ? ageMs : mostAgeMs(forgotten.earliestUseMs());
         Resolution resolution = new Resolution(this, call, keyAgeMs, forgotten);
-        if (call.ref().kind() == OperationRef.Kind.CAPTURE && forgotten) {
-            String checkout = call.ref().owner();
-            resolution.signsOfUndoing = List.of(
-                    new OperationRef(OperationRef.Kind.VOID, checkout, "", 1),
-                    new OperationRef(
-                            OperationRef.Kind.REVERSAL, checkout, call.ref().part(), 1));
-        }
         open.put(call.ref(), resolution);
         return resolution;
     }
 
-    /** Whether this cluster may have made the operation after the backup that it was restored from. */
-    private boolean mayBeForgotten(OperationRef ref) {
-        return isRestored() && !provedNew.contains(ref.owner());
-    }
-
-    private boolean isRestored() {
-        return restoredFromMs.get().isPresent();
-    }
-
-    /** Whether the searches for this checkout's calls may yet show that it completed after the backup. */
-    public boolean mayHaveCompleted(String checkout) {
-        return isRestored() && !provedUnfinished.contains(checkout);
-    }
-
-    void foundNoOutcome(OperationRef ref) {
-        boolean isNeededToComplete =
-                ref.kind() == OperationRef.Kind.AUTHORIZATION || ref.kind() == OperationRef.Kind.CAPTURE;
-        if (isNeededToComplete && isRestored()) {
-            provedUnfinished.add(ref.owner());
-        }
-    }
-
-    /** The checkout was being compensated after the backup. Completing it would credit sellers with refunded money. */
-    void foundUndoing(String checkout) {
-        leader.propose(new CheckoutCommand.Signal(checkout, CheckoutCommand.Action.CANCEL));
-    }
-
-    void foundNoAuthorization(String checkout) {
-        if (isRestored()) {
-            provedNew.add(checkout);
-        }
-    }
-
-    public void finished(String sagaKey) {
-        if (!provedUnfinished.isEmpty()) {
-            provedUnfinished.remove(sagaKey);
-            provedNew.remove(sagaKey);
-        }
+    public Recovery recovery() {
+        return recovery;
     }
 
     /** The call's outcome is committed. It may have come by a callback. */
@@ -193,6 +134,7 @@ public final class Driver {
 
     public void end() {
         ended = true;
+        recovery.end();
         open.values().forEach(resolution -> {
             stopGathering(resolution);
             resolution.end(false);

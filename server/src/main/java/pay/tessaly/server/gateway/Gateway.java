@@ -22,7 +22,7 @@ public interface Gateway {
     /** Looks for the operation that was made for a call. It moves no money. */
     void search(GatewayCall call, Consumer<Sighting> then);
 
-    /** Like {@link #search}, whatever the amount. It also gives the reason that the operation was sent with, or empty. */
+    /** Like {@link #search}, whatever the amount. It also gives the {@link GatewayCall#reason} that the operation was sent with, or empty. */
     void searchAny(OperationRef ref, BiConsumer<Sighting, String> then);
 
     /** Reads an operation that is known to exist. */

@@ -19,7 +19,7 @@ public final class GatewayDesk {
     static final long IN_FLIGHT_MS = HttpClient.UNWRITTEN_MS_MAX + Gateway.HELD_UP_MS + 1000;
 
     /** From deciding to send a request until a search is sure to show whatever it made. */
-    public static final long UNTIL_VISIBLE_MS = IN_FLIGHT_MS + Gateway.SEARCH_LAG_MS;
+    static final long UNTIL_VISIBLE_MS = IN_FLIGHT_MS + Gateway.SEARCH_LAG_MS;
 
     /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
     public static final long MIN_KEY_TTL_MS = 40_000;
@@ -40,6 +40,7 @@ public final class GatewayDesk {
     private final Loop loop;
     private final Gateway gateway;
     private final long keyTtlMs;
+    private final long openedMs;
     private final Meters meters;
     private final Set<Resolution> unknown = new HashSet<>();
     private final RateLimit limit = new RateLimit();
@@ -56,6 +57,7 @@ public final class GatewayDesk {
         this.meters = meters;
         meters.watch(this::measure);
         this.loop = loop;
+        openedMs = loop.nowMs();
         this.gateway = gateway;
         this.keyTtlMs = keyTtlMs;
         loop.every(1000, this::onSecond);
@@ -94,6 +96,11 @@ public final class GatewayDesk {
 
     public Gateway gateway() {
         return gateway;
+    }
+
+    /** Whether a search that starts now shows all that was asked for before this node started, as by a lost cluster. */
+    public boolean seesAllSentBeforeItOpened() {
+        return loop.nowMs() >= openedMs + UNTIL_VISIBLE_MS;
     }
 
     long safeWindowMs() {

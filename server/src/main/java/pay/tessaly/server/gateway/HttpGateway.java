@@ -82,8 +82,8 @@ public final class HttpGateway implements Gateway {
                         json.writeStringProperty("currency", call.currency())
                                 .writeStringProperty("payment_method", call.subject()));
             case CAPTURE -> label("seller", ref.part(), json.writeStringProperty("authorization", call.subject()));
-            case VOID -> json.writeStringProperty("authorization", call.subject());
-            case REVERSAL -> json.writeStringProperty("capture", call.subject());
+            case VOID -> label("reason", call.reason(), json.writeStringProperty("authorization", call.subject()));
+            case REVERSAL -> label("reason", call.reason(), json.writeStringProperty("capture", call.subject()));
             case REFUND -> label("refund", ref.part(), json.writeStringProperty("capture", call.subject()));
             case PAYOUT ->
                 label(
@@ -107,7 +107,15 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void searchAny(OperationRef ref, BiConsumer<Sighting, String> then) {
-        find(ref, body -> readSearch(body, _ -> true), sighting -> then.accept(sighting, ""));
+        String[] reason = {""};
+        Function<byte[], Sighting> reader = body -> {
+            reason[0] = Json.MAPPER
+                    .readTree(body)
+                    .at("/operations/0/metadata/reason")
+                    .asString("");
+            return readSearch(body, _ -> true);
+        };
+        find(ref, reader, sighting -> then.accept(sighting, reason[0]));
     }
 
     private void find(OperationRef ref, Function<byte[], Sighting> reader, Consumer<Sighting> then) {

@@ -1,6 +1,5 @@
 package pay.tessaly.server.gateway;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +33,13 @@ final class Resolution {
 
     private final Driver driver;
     private final GatewayCall call;
+    private final Recovery.@Nullable Forgotten forgotten;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long firstWindowEndMs;
 
     @Nullable
     CaptureGroup group;
-
-    /** In a restored cluster: what to search for before anything else is done about a capture. */
-    List<OperationRef> signsOfUndoing = List.of();
 
     private long safeUntilMs;
     private long lastSentMs;
@@ -68,15 +65,16 @@ final class Resolution {
 
     /**
      * @param ageMs at least as long as has passed since the key could first be used
-     * @param searchFirst whether a later attempt, which a restore has forgotten, may have made the operation
+     * @param forgotten null unless an attempt that a restore has forgotten may have made the operation
      */
-    Resolution(Driver driver, GatewayCall call, long ageMs, boolean searchFirst) {
+    Resolution(Driver driver, GatewayCall call, long ageMs, Recovery.@Nullable Forgotten forgotten) {
+        this.forgotten = forgotten;
         this.driver = driver;
         this.call = call;
         // Any earlier leader has stopped sending by now.
         lastSentMs = driver.loop().nowMs();
         firstWindowEndMs = lastSentMs + driver.desk().safeWindowMs() - ageMs;
-        safeUntilMs = searchFirst ? Long.MIN_VALUE : firstWindowEndMs;
+        safeUntilMs = forgotten != null ? Long.MIN_VALUE : firstWindowEndMs;
         driver.desk().opened(this);
     }
 
@@ -143,8 +141,8 @@ final class Resolution {
         long nowMs = driver.loop().nowMs();
         Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
         requests++;
-        if (!signsOfUndoing.isEmpty()) {
-            gateway.searchAny(signsOfUndoing.getFirst(), (sighting, _) -> onSignOfUndoing(sighting, nowMs));
+        if (forgotten != null && forgotten.hasSignsToSearch()) {
+            forgotten.searchForSign(sighting -> onSearchedForSign(sighting, nowMs));
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call.ref(), pending, then);
@@ -159,17 +157,12 @@ final class Resolution {
         return true;
     }
 
-    private void onSignOfUndoing(Sighting sighting, long askedMs) {
+    private void onSearchedForSign(Sighting sighting, long askedMs) {
         driver.desk().observe(sighting, askedMs);
-        if (sighting == Sighting.Nothing.NOT_FOUND) {
-            signsOfUndoing = signsOfUndoing.subList(1, signsOfUndoing.size());
+        if (sighting == Sighting.Nothing.NOT_FOUND || sighting.isOperation()) {
             startAfter(0);
-        } else if (sighting instanceof Sighting.Nothing) {
+        } else {
             retry(0);
-        } else if (!over) {
-            signsOfUndoing = List.of();
-            driver.foundUndoing(call.ref().owner());
-            startAfter(0);
         }
     }
 
@@ -178,8 +171,8 @@ final class Resolution {
         lastResult = sighting.result();
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
-        if (!over && (sighting == Sighting.Nothing.NOT_FOUND || sighting instanceof Sighting.Pending)) {
-            driver.foundNoOutcome(call.ref());
+        if (forgotten != null && !over) {
+            forgotten.saw(sighting, provableAtMs == NEVER);
         }
         switch (sighting) {
             case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
@@ -230,9 +223,6 @@ final class Resolution {
 
     private void onNotFound(long askedMs) {
         if (provableAtMs == NEVER) {
-            if (isAuthorization() && !over) {
-                driver.foundNoAuthorization(call.ref().owner());
-            }
             safeUntilMs = askedMs + driver.desk().safeWindowMs();
             startAfter(0);
         } else if (askedMs < provableAtMs) {

@@ -30,6 +30,10 @@ public sealed interface Sighting {
         NO_ANSWER
     }
 
+    default boolean isOperation() {
+        return !(this instanceof Nothing);
+    }
+
     default Meters.CallResult result() {
         return switch (this) {
             case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;

@@ -119,7 +119,7 @@ abstract class BookTenure implements Tenure, Effects {
         watches.changed(saga);
         if (saga.isFinal()) {
             site.desk().meters().finished(saga);
-            driver.finished(saga.key());
+            driver.recovery().finished(saga.key());
         }
     }
 

@@ -124,14 +124,9 @@ final class CheckoutTenure extends BookTenure {
         return super.refusal(command);
     }
 
-    /**
-     * After a restore, a checkout that had completed must not be given up. Its goods are shipped, and if it has been
-     * refunded since, the gateway would decline its reversal for ever.
-     */
     private boolean isBeingLookedUp(String id) {
-        return driver.mayHaveCompleted(id)
-                && orchestrator.find(id) instanceof Checkout checkout
-                && (checkout.phase() == Checkout.Phase.AUTHORIZING || checkout.phase() == Checkout.Phase.CAPTURING);
+        return orchestrator.find(id) instanceof Checkout checkout
+                && driver.recovery().isLookingUp(checkout);
     }
 
     @Override

@@ -20,6 +20,8 @@ public final class EarlyResends implements Scenario {
     private static final String AMOUNT = "{\"currency\": \"USD\", \"amount\": 300}";
     private static final String REFUND = "/v1/checkouts/refunded/refunds/r";
     private static final String PART = "{\"seller\": \"b\", \"amount\": 400}";
+    private static final String MANUAL = ", \"capture\": \"manual\"";
+    private static final List<String> REASONS = List.of("capture_declined", "timed_out", "canceled");
     private static final long RESEND_MS = 45_000;
     private static final long PATIENCE_MS = 150_000;
 
@@ -44,9 +46,13 @@ public final class EarlyResends implements Scenario {
         Disk backup = copier.write(copy);
         world.gateway().setWeather(Weather.INSTANT);
         submit("sale", "a", "");
-        submit("refunded", "b", ", \"capture\": \"manual\"");
+        submit("refunded", "b", MANUAL);
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
+        REASONS.forEach(this::undo);
+        submit("shipped", "c", MANUAL);
+        expect(client.await("POST", "/v1/checkouts/shipped/capture?wait=3", ""), "status", "completed");
+        submit("abandoned", "c", MANUAL);
         expect(client.await("PUT", RUN_PAYOUT + "?wait=3", AMOUNT), "status", "paid");
         world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [25000, 25000]}"));
         expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
@@ -59,17 +65,43 @@ public final class EarlyResends implements Scenario {
             Reply resumed = client.await("POST", "/v1/intake/" + kind + "/resume", "");
             Violation.unless(resumed.isSuccess(), "%s can't be resumed: %s", kind, resumed);
         }
-        submit("refunded", "b", ", \"capture\": \"manual\"");
+        submit("refunded", "b", MANUAL);
         resendUntilThePayoutIsNamed();
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
         expect(client.await("PUT", REFUND + "2", PART.replace("400", "700")), "reason", "exceeds_captured");
 
+        for (String reason : REASONS) {
+            expect(submitToBeUndone(reason, "?wait=9"), "reason", reason);
+        }
+        submit("shipped", "c", MANUAL);
+        expect(client.await("POST", "/v1/checkouts/shipped/cancel", ""), "code", "already_completed");
+        submit("abandoned", "c", MANUAL);
+        expect(client.await("POST", "/v1/checkouts/abandoned/cancel?wait=3", ""), "status", "compensated");
+
         // A payout run that is made again uses its id for whatever the balance is by then.
         client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200"));
         world.time().passMs(RESEND_MS);
         expect(client.await("GET", RUN_PAYOUT, ""), "reason", "declined");
+    }
+
+    private void undo(String reason) {
+        submitToBeUndone(reason, "?wait=1&until=authorized");
+        if (reason.equals("canceled")) {
+            client.await("POST", "/v1/checkouts/canceled/cancel", "");
+        }
+        String path = "/v1/checkouts/" + reason;
+        world.time().passMs(RESEND_MS);
+        expect(client.await("GET", path, ""), "status", "compensated");
+        expect(client.await("GET", path, ""), "reason", reason);
+    }
+
+    private Reply submitToBeUndone(String reason, String query) {
+        String token = reason.equals("capture_declined") ? "tok_decline_capture" : "tok_slow_capture";
+        return client.await(
+                "PUT", "/v1/checkouts/" + reason + query, """
+                {"shopper": "u", "currency": "USD", "payment_method": "%s", "timeout_s": %d, "legs": [{"seller": "c", "amount": 1000}]}""".formatted(token, reason.equals("timed_out") ? 2 : 900));
     }
 
     private void chargeTheRunsPayout() {
