@@ -64,15 +64,6 @@ export class Facts {
     return { earliest: run?.started ?? this.asked(path, "put"), latest };
   }
 
-  /** A restored cluster can't learn why such a checkout was undone, and says `canceled`. @param {string} path */
-  wasUndoneWhenLost(path) {
-    const { lost } = this.evidence;
-    return this.operationsOf(path).some(
-      ({ type, refund, created }) =>
-        lost && (type === "void" || (type === "refund" && !refund)) && created < lost.to + LONGEST_HOLD_MS,
-    );
-  }
-
   /** Whether the gateway paid this payout while a restore lost it, and the answer names that break. @param {Call} call */
   namesItsLostPayout({ path, answer }) {
     const { lost } = this.evidence;

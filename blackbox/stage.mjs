@@ -7,6 +7,8 @@ import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed }
 
 export const SETTLE_MS = 60_000;
 const READERS = 48;
+/** A run that leaves more of its shoppers out was too light to prove anything. */
+const MAX_LEFT_OUT_SHARE = 0.05;
 
 /** Plays one scenario from the founding of its cluster to the last read, and gathers the evidence. */
 export class Stage {
@@ -83,6 +85,10 @@ export class Stage {
       }),
     );
     script.steps.push({ name: "no process ends by itself", problem: rig.deaths.join() || undefined });
+    await step("the load was played", async () => {
+      const { arrivals, leftOut } = traffic;
+      if (leftOut > MAX_LEFT_OUT_SHARE * arrivals) throw new Error(`${leftOut} of ${arrivals} shoppers were left out`);
+    });
     const { intents, calls } = traffic;
     const witnessed = { journal, journalTail, eventTail, deliveries, operations, feed, breaks, lateFacts };
     return { ...script, healed, intents, calls, finals, ...witnessed };

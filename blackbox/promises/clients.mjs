@@ -133,7 +133,7 @@ export const CLIENT_PROMISES = [
         const truths = {
           authorization_declined: declined("authorization"),
           capture_declined: declined("capture"),
-          canceled: facts.asked(path, "cancel") < undone || facts.wasUndoneWhenLost(path),
+          canceled: facts.asked(path, "cancel") < undone,
           timed_out: undone - clockStart >= (body?.timeout_s ?? 0) * 1000,
         };
         expect(truths[final.reason ?? ""], path, final);
