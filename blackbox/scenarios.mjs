@@ -202,6 +202,7 @@ async function restore(stage) {
     rig.names().forEach((name) => rig.start(name));
     stage.follow();
     await rig.whole();
+    await rig.api("PUT", "/v1/gateway/webhook-secret", { secret: rig.env.TPAY_WEBHOOK_SECRET });
   });
   await step("payouts are refused until `tpay recover` has run", async () => {
     const [seller, body] = ["busy1", { currency: "USD", amount: 1 }];

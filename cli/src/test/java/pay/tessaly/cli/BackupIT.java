@@ -3,6 +3,10 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +31,7 @@ import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.gateway.GatewayControl;
 import pay.tessaly.gateway.OperationStatus;
 import pay.tessaly.gateway.OperationType;
+import pay.tessaly.server.gateway.WebhookSecret;
 import tools.jackson.databind.JsonNode;
 
 /** An operator's whole way from a backup under load to a recovered cluster. The simulation does the same under faults. */
@@ -49,7 +54,10 @@ class BackupIT {
             cluster.start();
             AdminClient admin = cluster.admin(cluster.nodes().getFirst());
             String url = "--url=" + cluster.nodeUrls().getFirst();
+            AdminClient kept = newKey(cluster, "kept");
+            AdminClient leaked = newKey(cluster, "leaked");
             backUpUnderLoad(admin, url);
+            insist(admin, "DELETE", "/v1/keys/leaked", "");
             assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)
                             .path("status")
                             .asString())
@@ -65,6 +73,17 @@ class BackupIT {
             gateway.checkKeys(false);
 
             restoreBesideAnOldNode(cluster);
+            assertThat(kept.get(PAYABLE).detail()).contains("suspended");
+            tpay(0, "keys", "reinstate", "kept", url);
+            insist(kept, "GET", PAYABLE, "");
+            assertThat(leaked.get(PAYABLE).status()).isEqualTo(401);
+            assertThat(callBack(cluster)).isEqualTo(401);
+            insist(
+                    admin,
+                    "PUT",
+                    "/v1/gateway/webhook-secret",
+                    "{\"secret\": \"%s\"}".formatted(SECRETS.webhookSecret()));
+            assertThat(callBack(cluster)).isEqualTo(204);
             assertThat(admin.send("PUT", "/v1/sellers/s-0/payouts/again", PAYOUT)
                             .detail())
                     .contains("paused");
@@ -99,6 +118,33 @@ class BackupIT {
             assertThat(cluster.crashes()).isEmpty();
         }
         aDamagedBackupIsRefused();
+    }
+
+    private static AdminClient newKey(LocalCluster cluster, String name) {
+        LocalNode node = cluster.nodes().getFirst();
+        String body = "{\"name\": \"%s\", \"scope\": \"read-only\"}".formatted(name);
+        return new AdminClient(
+                node.url(),
+                insist(cluster.admin(node), "POST", "/v1/keys", body)
+                        .path("key")
+                        .asString());
+    }
+
+    /** Returns the status that a callback gets under the secret that the backup had. */
+    private static int callBack(LocalCluster cluster) throws Exception {
+        byte[] body = "{\"operation\": {\"id\": \"op_1\"}}".getBytes(StandardCharsets.UTF_8);
+        String timestamp = Long.toString(System.currentTimeMillis() / 1000);
+        HttpRequest request = HttpRequest.newBuilder(
+                        cluster.nodeUrls().getFirst().resolve("/v1/gateway/events"))
+                .header("webhook-id", "w")
+                .header("webhook-timestamp", timestamp)
+                .header("webhook-signature", new WebhookSecret(SECRETS.webhookSecret()).sign("w", timestamp, body))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                .build();
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
     }
 
     private void backUpUnderLoad(AdminClient admin, String url) throws Exception {

@@ -54,8 +54,7 @@ public final class Restore {
                         .map(node -> member(node.getKey(), node.getValue()))
                         .toList();
         long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE >> 12);
-        Refounding refounding =
-                new Refounding(manifest.placement(), clusterId, members, Restored.settings(manifest.takenAtMs()));
+        Refounding refounding = new Refounding(manifest.placement(), clusterId, members, Restored.settings(manifest));
         // Renamed at the end, so that no node is ever started from half of a restore.
         Path draft = folder.toAbsolutePath()
                 .normalize()

@@ -55,7 +55,9 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         System.out.println("""
                 Stop every old node for good. Then start each node on its folder; don't run init.
-                Keys and payout holds are as they were at the backup, so repeat any later revocation or hold.
+                Only TPAY_ADMIN_KEY works at first. Run `tpay keys reinstate` for each key that wasn't revoked since.
+                The gateway's callbacks are refused until `tpay rotate-webhook-secret` gives their present secret.
+                Payout holds are as they were at the backup, so repeat any later one.
                 Payouts and refunds start paused. Run `tpay recover` when the nodes are up.""");
         return 0;
     }

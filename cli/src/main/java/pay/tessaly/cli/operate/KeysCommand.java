@@ -3,13 +3,14 @@ package pay.tessaly.cli.operate;
 import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
+import java.util.List;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "keys", description = "Make, list and revoke API keys.")
+@Command(name = "keys", description = "Make, list, revoke and reinstate API keys.")
 public final class KeysCommand extends RemoteCommand {
     @Command(description = "Make a key and print it. It can't be shown again.")
     void create(
@@ -27,7 +28,17 @@ public final class KeysCommand extends RemoteCommand {
 
     @Command(description = "List the keys' names and scopes.")
     void list() throws InterruptedException {
-        output.list(remote().get("/v1/keys").path("keys"), "name", "scope", "revoked", "created_at");
+        output.list(remote().get("/v1/keys").path("keys"), "name", "scope", "revoked", "created_at", "suspended");
+    }
+
+    @Command(
+            description = "Let keys work again after a restore. Name only those that weren't revoked after the backup.")
+    void reinstate(
+            @Parameters(paramLabel = "NAME", arity = "1..*", description = "The keys' names.") List<String> names)
+            throws InterruptedException {
+        for (String name : names) {
+            output.say(remote().call("POST", path("/v1/keys/{}/reinstate", name)), "Reinstated " + name + ".");
+        }
     }
 
     @Command(description = "Revoke a key, for good.")

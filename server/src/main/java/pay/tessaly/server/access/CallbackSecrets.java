@@ -1,6 +1,8 @@
 package pay.tessaly.server.access;
 
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.server.api.Exchange;
@@ -21,7 +23,17 @@ public final class CallbackSecrets {
 
     private static final String NEVER_ROTATED = CONFIGURED + ' ' + CONFIGURED + " 0";
 
-    private record Opened(String setting, WebhookSecret current, WebhookSecret previous, long previousUntilMs) {}
+    /** In place of a sealed secret: one that signs nothing. */
+    private static final String NONE = "?";
+
+    /** For a restored cluster, whose secret may have leaked and been replaced since. It polls until it is given one. */
+    public static final Map<String, String> DISTRUSTED = Map.of(SETTING, NONE + ' ' + NONE + " 0");
+
+    private record Opened(
+            String setting,
+            @Nullable WebhookSecret current,
+            @Nullable WebhookSecret previous,
+            long previousUntilMs) {}
 
     private final WebhookSecret configured;
     private final Seal seal;
@@ -42,11 +54,18 @@ public final class CallbackSecrets {
             opened = now;
         }
         long wallMs = exchange.lane().loop().wallMs();
-        return now.current.hasSigned(exchange.request(), wallMs)
-                || (wallMs < now.previousUntilMs && now.previous.hasSigned(exchange.request(), wallMs));
+        return hasSigned(now.current, exchange, wallMs)
+                || (wallMs < now.previousUntilMs && hasSigned(now.previous, exchange, wallMs));
     }
 
-    private WebhookSecret open(String sealed) {
+    private static boolean hasSigned(@Nullable WebhookSecret secret, Exchange exchange, long wallMs) {
+        return secret != null && secret.hasSigned(exchange.request(), wallMs);
+    }
+
+    private @Nullable WebhookSecret open(String sealed) {
+        if (sealed.equals(NONE)) {
+            return null;
+        }
         if (sealed.equals(CONFIGURED)) {
             return configured;
         }
@@ -75,7 +94,7 @@ public final class CallbackSecrets {
         long untilMs =
                 exchange.lane().loop().wallMs() + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
         String[] before = setting(exchange).split(" ");
-        boolean repeated = !before[0].equals(CONFIGURED) && secret.equals(seal.open(before[0]));
+        boolean repeated = !Set.of(CONFIGURED, NONE).contains(before[0]) && secret.equals(seal.open(before[0]));
         exchange.configure(SETTING, seal.close(secret) + ' ' + before[repeated ? 1 : 0] + ' ' + untilMs, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
             exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));

@@ -15,7 +15,7 @@ import pay.tessaly.server.api.Route;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
-/** Making, listing and revoking keys. */
+/** Making, listing, revoking and reinstating keys. */
 public final class KeyRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRoutes.class);
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -27,7 +27,8 @@ public final class KeyRoutes {
     public static final List<Route> ALL = List.of(
             new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
             new Route("GET", "/v1/keys", Route.Access.ADMIN, KeyRoutes::list),
-            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke));
+            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke),
+            new Route("POST", "/v1/keys/{name}/reinstate", Route.Access.ADMIN, KeyRoutes::reinstate));
 
     private KeyRoutes() {}
 
@@ -48,7 +49,7 @@ public final class KeyRoutes {
         RANDOM.nextBytes(random);
         String secret = "tpk_" + HexFormat.of().formatHex(random);
         String hash = HexFormat.of().formatHex(ApiKey.newDigest().digest(secret.getBytes(UTF_8)));
-        ApiKey key = new ApiKey(name, scope, hash, exchange.lane().loop().wallMs(), false);
+        ApiKey key = new ApiKey(name, scope, hash, exchange.lane().loop().wallMs(), ApiKey.State.LIVE);
         exchange.configure(key.setting(), key.value(), () -> {
             LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
             exchange.json(200, json -> show(key, json.writeStringProperty("key", secret)));
@@ -64,13 +65,29 @@ public final class KeyRoutes {
         if (name.equals(ApiKey.ROOT.name())) {
             throw Problem.invalid("name", "is TPAY_ADMIN_KEY; restart the nodes with another to replace it");
         }
-        if (!exists(exchange, name)) {
-            throw Problem.notFound("no key has this name");
-        }
-        exchange.configure(ApiKey.revocation(name), "yes", () -> {
+        exchange.configure(ApiKey.revocation(find(exchange, name).name()), "yes", () -> {
             LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
             exchange.json(200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true));
         });
+    }
+
+    private static void reinstate(Exchange exchange) {
+        String name = exchange.id(3, "name");
+        if (find(exchange, name).state() == ApiKey.State.REVOKED) {
+            throw new Problem(409, "key_revoked", "a revocation is final; make a new key");
+        }
+        exchange.configure(ApiKey.suspension(name), "", () -> {
+            LOG.info("the key {} reinstated the key {}", exchange.keyName(), name);
+            ApiKey key = find(exchange, name);
+            exchange.json(200, json -> show(key, json));
+        });
+    }
+
+    private static ApiKey find(Exchange exchange, String name) {
+        return keys(exchange).stream()
+                .filter(key -> key.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> Problem.notFound("no key has this name"));
     }
 
     private static boolean exists(Exchange exchange, String name) {
@@ -85,6 +102,7 @@ public final class KeyRoutes {
         json.writeStringProperty("name", key.name())
                 .writeStringProperty("scope", key.scope().label())
                 .writeStringProperty("created_at", Json.time(key.createdAtMs()))
-                .writeBooleanProperty("revoked", key.revoked());
+                .writeBooleanProperty("revoked", key.state() == ApiKey.State.REVOKED)
+                .writeBooleanProperty("suspended", key.state() == ApiKey.State.SUSPENDED);
     }
 }

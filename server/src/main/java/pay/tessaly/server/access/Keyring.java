@@ -27,7 +27,7 @@ public final class Keyring {
         byHash.put(rootHash, ApiKey.ROOT);
     }
 
-    /** The live key in an Authorization header, or null. */
+    /** The key in an Authorization header, or null if it is unknown or revoked. */
     public @Nullable ApiKey find(@Nullable String header) {
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return null;
@@ -42,7 +42,7 @@ public final class Keyring {
         loadedFrom = placement;
         byHash.clear();
         for (ApiKey key : ApiKey.all(placement.settings())) {
-            if (!key.revoked()) {
+            if (key.state() != ApiKey.State.REVOKED) {
                 byHash.put(ByteBuffer.wrap(HexFormat.of().parseHex(key.sha256())), key);
             }
         }

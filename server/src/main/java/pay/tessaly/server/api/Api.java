@@ -70,6 +70,12 @@ public final class Api {
             throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
         }
         exchange.signIn(key);
+        if (key.state() != ApiKey.State.LIVE) {
+            throw new Problem(
+                    401,
+                    "unauthorized",
+                    "this key is suspended, since the cluster was restored; an admin can run `tpay keys reinstate`");
+        }
         return key;
     }
 }

@@ -3,7 +3,10 @@ package pay.tessaly.server.backup;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.server.access.ApiKey;
+import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
 import pay.tessaly.server.api.Route;
@@ -25,15 +28,18 @@ public final class Restored {
 
     private Restored() {}
 
-    /** Balances may include funds that have left, so nothing new is paid out or refunded until those are known. */
-    public static Map<String, String> settings(long backupAtMs) {
-        return Map.of(
-                SETTING,
-                Long.toString(backupAtMs),
-                Intake.PAYOUTS.setting(),
-                GUARDED,
-                Intake.REFUNDS.setting(),
-                GUARDED);
+    /**
+     * Balances may include funds that have left, so nothing new is paid out or refunded until those are known. Any
+     * credential may have been withdrawn since, so none works until an admin vouches for it.
+     */
+    public static Map<String, String> settings(Manifest backup) {
+        Map<String, String> settings =
+                new TreeMap<>(ApiKey.suspendAll(backup.placement().settings()));
+        settings.putAll(CallbackSecrets.DISTRUSTED);
+        settings.put(SETTING, Long.toString(backup.takenAtMs()));
+        settings.put(Intake.PAYOUTS.setting(), GUARDED);
+        settings.put(Intake.REFUNDS.setting(), GUARDED);
+        return settings;
     }
 
     public static boolean searchesFirst(Placement placement) {

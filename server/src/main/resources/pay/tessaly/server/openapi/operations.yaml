@@ -69,6 +69,10 @@ calls:
     operationId: revokeKey
     summary: Revoke a key, for good
     answers: {200: Key}
+  POST /v1/keys/{name}/reinstate:
+    operationId: reinstateKey
+    summary: Let a key that a restore suspended work again
+    answers: {200: Key}
   PUT /v1/gateway/webhook-secret:
     operationId: rotateWebhookSecret
     summary: Accept the gateway's callbacks under a new secret
@@ -220,6 +224,7 @@ schemas:
       scope: {$ref: Scope}
       created_at: {$ref: Time}
       revoked: {type: boolean}
+      suspended: {type: boolean}
   Keys:
     type: object
     required: [keys]

@@ -134,10 +134,7 @@ public final class Restores implements Scenario {
     static void restore(World world, Copier.Copy copy, Disk backup) {
         Placement old = copy.manifest().placement();
         Refounding refounding = new Refounding(
-                old,
-                old.clusterId() + 1,
-                List.copyOf(old.members()),
-                Restored.settings(copy.manifest().takenAtMs()));
+                old, old.clusterId() + 1, List.copyOf(old.members()), Restored.settings(copy.manifest()));
         for (Machine machine : world.machines()) {
             MemoryDisk disk = MemoryDisk.spare(world.time());
             refounding.prepare(machine.name(), backup, disk);
