@@ -74,8 +74,7 @@ public record GatewayOperation(
 
     /** Given that it has the call's reference: whether it may be the call's. Only a field that is there can rule that out. */
     boolean isFor(GatewayCall call) {
-        return !isLateFact()
-                && (amount <= 0 || amount == call.amount())
+        return (amount <= 0 || amount == call.amount())
                 && (currency.isEmpty() || currency.equalsIgnoreCase(call.currency()));
     }
 

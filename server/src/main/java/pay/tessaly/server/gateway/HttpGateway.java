@@ -3,6 +3,7 @@ package pay.tessaly.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -180,15 +181,20 @@ public final class HttpGateway implements Gateway {
 
     private static Sighting readSearch(byte[] body, Predicate<GatewayOperation> wanted) {
         try (JsonParser parser = Json.field(body, "operations", JsonToken.START_ARRAY)) {
-            Sighting otherwise = Sighting.Nothing.NOT_FOUND;
+            List<GatewayOperation> found = new ArrayList<>();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                GatewayOperation operation = GatewayOperation.read(parser);
-                if (wanted.test(operation)) {
-                    return operation.sighting();
-                }
-                otherwise = Sighting.Nothing.REFERENCE_TAKEN;
+                found.add(GatewayOperation.read(parser));
             }
-            return otherwise;
+            if (found.stream().allMatch(GatewayOperation::isLateFact)) {
+                return found.isEmpty()
+                        ? Sighting.Nothing.NOT_FOUND
+                        : found.getFirst().sighting();
+            }
+            return found.stream()
+                    .filter(operation -> !operation.isLateFact() && wanted.test(operation))
+                    .findFirst()
+                    .map(GatewayOperation::sighting)
+                    .orElse(Sighting.Nothing.REFERENCE_TAKEN);
         }
     }
 }

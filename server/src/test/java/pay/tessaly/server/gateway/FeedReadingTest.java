@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /** What is taken from the gateway's own records, and what is refused. */
@@ -30,7 +31,9 @@ class FeedReadingTest {
         List<Sighting> seen = new ArrayList<>();
 
         new HttpGateway(List.of(answering(found)), "key", new References("test"))
-                .search(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), seen::add);
+                .search(
+                        new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "", ""),
+                        seen::add);
 
         assertThat(seen).containsExactly(new Sighting.Decided(true, "op_capture"));
     }

@@ -15,6 +15,7 @@ import pay.tessaly.gateway.OperationRecord;
 import pay.tessaly.gateway.OperationStatus;
 import pay.tessaly.gateway.OperationType;
 import pay.tessaly.gateway.Weather;
+import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.backup.Restored;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Client;
@@ -133,8 +134,10 @@ public final class Restores implements Scenario {
 
     static void restore(World world, Copier.Copy copy, Disk backup) {
         Placement old = copy.manifest().placement();
-        Refounding refounding = new Refounding(
-                old, old.clusterId() + 1, List.copyOf(old.members()), Restored.settings(copy.manifest()));
+        Map<String, String> settings = new TreeMap<>(Restored.settings(copy.manifest()));
+        // As if the admin had vouched for the secret at once, so that old callbacks reach the new cluster.
+        settings.keySet().removeAll(CallbackSecrets.DISTRUSTED.keySet());
+        Refounding refounding = new Refounding(old, old.clusterId() + 1, List.copyOf(old.members()), settings);
         for (Machine machine : world.machines()) {
             MemoryDisk disk = MemoryDisk.spare(world.time());
             refounding.prepare(machine.name(), backup, disk);

@@ -69,10 +69,6 @@ public final class Rejections implements Scenario {
         Violation.unless(paid == 3, "the gateway made %s payouts", paid);
     }
 
-    private static boolean isWrite(Request request) {
-        return request.method().equals("POST");
-    }
-
     private void reject(int with, Predicate<Request> which) {
         world.gateway()
                 .intercept(request -> which.test(request) ? new Response(with, Headers.NONE, new byte[0]) : null);
