@@ -77,6 +77,7 @@ public final class Consensus {
     private final ShardLog log;
     private final Owner owner;
     private final Tasks tasks;
+    private final KeptBatches kept;
     private final RaftNode node;
     private final long startedMs;
     private final long[] acknowledged = new long[Shard.SLOTS];
@@ -99,6 +100,7 @@ public final class Consensus {
         followedMs = startedMs;
         leaderSeenMs = startedMs + LEASE_MS;
         tasks = new Tasks(loop);
+        kept = new KeptBatches(log.segmentBytes());
         LogAdapter store = new LogAdapter(log);
         Callbacks callbacks = new Callbacks();
         node = RaftNode.newBuilder()
@@ -168,7 +170,7 @@ public final class Consensus {
 
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
     public void replicate(byte[] batch) {
-        node.replicate(batch);
+        node.replicate(new KeptBatches.Payload(batch));
     }
 
     /** Runs the task once a majority has confirmed this leader, or never. */
@@ -281,6 +283,16 @@ public final class Consensus {
             }
         };
         switch (message) {
+            case AppendEntriesRequest request
+            when needsReleased(request) ->
+                send(
+                        to,
+                        Messages.snapshot(
+                                self,
+                                request.getTerm(),
+                                kept.lastReleased(),
+                                request.getQuerySequenceNumber(),
+                                request.getFlowControlSequenceNumber()));
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
             case InstallSnapshotResponse _ -> {}
             case PreVoteRequest _ when !isMyTurn() -> {}
@@ -294,6 +306,23 @@ public final class Consensus {
             // This also covers a wiped follower, whose old match index the library never lowers.
             owner.fellBehind(to);
         }
+    }
+
+    private boolean needsReleased(AppendEntriesRequest request) {
+        return !request.getLogEntries().isEmpty()
+                && request.getPreviousLogIndex() < kept.lastReleased().index();
+    }
+
+    private void applyNext(long index, KeptBatches.Payload payload) {
+        LogItem item = log.applyNext();
+        Invariant.check(
+                item.position().index() == index && item.batch() == payload.bytes(),
+                "the library's log is the stored one");
+        long unneededUpTo = isLeader()
+                ? Math.min(acknowledged[(slot + 1) % Shard.SLOTS], acknowledged[(slot + 2) % Shard.SLOTS])
+                : index;
+        kept.applied(item.position(), payload, unneededUpTo);
+        owner.apply(item);
     }
 
     private boolean isMyTurn() {
@@ -332,13 +361,7 @@ public final class Consensus {
             guarded(
                     operation instanceof Runnable confirmed
                             ? confirmed
-                            : () -> {
-                                LogItem item = log.applyNext();
-                                Invariant.check(
-                                        item.position().index() == index && item.batch() == operation,
-                                        "the library's log is the stored one");
-                                owner.apply(item);
-                            });
+                            : () -> applyNext(index, (KeptBatches.Payload) operation));
             return operation;
         }
 
@@ -352,7 +375,7 @@ public final class Consensus {
 
         @Override
         public Object getNewTermOperation() {
-            return NO_COMMANDS;
+            return new KeptBatches.Payload(NO_COMMANDS);
         }
     }
 }

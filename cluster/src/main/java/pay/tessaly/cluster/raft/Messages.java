@@ -106,20 +106,7 @@ final class Messages {
                         .build();
             case APPENDED -> appended(from, term, in.number(), in.number(), in.number());
             case NOT_APPENDED -> notAppended(from, term, in.number(), in.number(), in.number());
-            case SNAPSHOT ->
-                MODELS.createInstallSnapshotRequestBuilder()
-                        .setGroupId(GROUP)
-                        .setSender(from)
-                        .setTerm(term)
-                        .setSnapshotTerm(in.count())
-                        .setSnapshotIndex(in.number())
-                        .setQuerySequenceNumber(in.number())
-                        .setFlowControlSequenceNumber(in.number())
-                        .setSenderLeader(true)
-                        .setTotalSnapshotChunkCount(1)
-                        .setSnapshottedMembers(List.of(from))
-                        .setGroupMembersView(MEMBERS)
-                        .build();
+            case SNAPSHOT -> snapshot(from, term, LogPosition.read(in), in.number(), in.number());
             case PRE_VOTE ->
                 MODELS.createPreVoteRequestBuilder()
                         .setGroupId(GROUP)
@@ -153,6 +140,22 @@ final class Messages {
                         .build();
             default -> throw MalformedException.unknown("Raft message", tag);
         };
+    }
+
+    static RaftMessage snapshot(RaftEndpoint from, int term, LogPosition at, long query, long flow) {
+        return MODELS.createInstallSnapshotRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setSnapshotTerm(at.term())
+                .setSnapshotIndex(at.index())
+                .setQuerySequenceNumber(query)
+                .setFlowControlSequenceNumber(flow)
+                .setSenderLeader(true)
+                .setTotalSnapshotChunkCount(1)
+                .setSnapshottedMembers(List.of(from))
+                .setGroupMembersView(MEMBERS)
+                .build();
     }
 
     static RaftMessage appended(RaftEndpoint from, int term, long lastIndex, long query, long flow) {
@@ -189,14 +192,16 @@ final class Messages {
     }
 
     static LogItem item(LogEntry entry) {
-        return new LogItem(new LogPosition(entry.getTerm(), entry.getIndex()), (byte[]) entry.getOperation());
+        return new LogItem(
+                new LogPosition(entry.getTerm(), entry.getIndex()),
+                ((KeptBatches.Payload) entry.getOperation()).bytes());
     }
 
     static LogEntry entry(LogItem item) {
         return MODELS.createLogEntryBuilder()
                 .setTerm(item.position().term())
                 .setIndex(item.position().index())
-                .setOperation(item.batch())
+                .setOperation(new KeptBatches.Payload(item.batch()))
                 .build();
     }
 }

@@ -25,6 +25,11 @@ public final class ShardLog {
         this.state = state;
     }
 
+    /** The size of the write-ahead log's files, which other limits on the log follow. */
+    public int segmentBytes() {
+        return wal.segmentBytes();
+    }
+
     public int term() {
         return state.term;
     }

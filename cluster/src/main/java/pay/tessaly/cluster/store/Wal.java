@@ -73,6 +73,10 @@ final class Wal {
         return end;
     }
 
+    int segmentBytes() {
+        return segmentBytes;
+    }
+
     boolean isDurable(long position) {
         return position <= durable;
     }
