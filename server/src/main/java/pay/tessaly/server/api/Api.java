@@ -14,11 +14,13 @@ public final class Api {
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;
+    private final Door door;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
         this.routes = List.copyOf(routes);
+        door = new Door(node.lanes().size());
     }
 
     public Handler on(Lane lane, Meters meters, boolean accessLog) {
@@ -26,7 +28,7 @@ public final class Api {
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(lane, request, respond, log);
+            Exchange exchange = new Exchange(lane, request, respond, log, door);
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
     }

@@ -38,12 +38,14 @@ public final class Exchange {
     private final Consumer<Response> respond;
     private final Target target;
     private final RequestLog log;
+    private final Door door;
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
     private boolean answered;
 
-    Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log) {
+    Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log, Door door) {
+        this.door = door;
         this.lane = lane;
         this.request = request;
         this.respond = respond;
@@ -111,14 +113,21 @@ public final class Exchange {
         return Fields.parse(request.body(), known);
     }
 
+    /** Refuses the request if too many writes wait for this shard. For new work, before any effort is spent on it. */
+    void requireRoomAt(Shard shard) {
+        if (door.isShut(shard.id(), placement().shards(shard.kind()).size(), startedMs)) {
+            throw Problem.atCapacity();
+        }
+    }
+
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
-        lane.router()
-                .write(
-                        shard.id(),
-                        command,
-                        ok -> ok.body().choice(Verdict.ALL) != Verdict.OK,
-                        answer -> run(() -> then.accept(open(answer))));
+        long sentMs = lane.loop().nowMs();
+        lane.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
+            door.left(shard.id(), sentMs, lane.loop().nowMs());
+            run(() -> then.accept(open(answer)));
+        });
+        door.entered(shard.id());
     }
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */

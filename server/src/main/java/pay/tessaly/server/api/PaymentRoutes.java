@@ -53,8 +53,9 @@ public final class PaymentRoutes {
     }
 
     private static void submit(Exchange exchange) {
-        checkout(exchange)
-                .write(new CheckoutCommand.Submit(exchange.target().segment(3), order(exchange.body(ORDER_FIELDS))));
+        SagaCall<Checkout> call = checkout(exchange);
+        call.requireRoom();
+        call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order(exchange.body(ORDER_FIELDS))));
     }
 
     private static Order order(Fields body) {

@@ -62,6 +62,10 @@ final class SagaCall<S extends Saga> {
         };
     }
 
+    void requireRoom() {
+        exchange.requireRoomAt(shard);
+    }
+
     void write(Command command) {
         exchange.write(shard, command, this::onSaga);
         trace();
