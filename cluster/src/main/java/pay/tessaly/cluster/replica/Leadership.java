@@ -69,7 +69,12 @@ final class Leadership implements Leader {
                 ? Answer.overloaded("the shard's queue of writes is full")
                 : tenure.refusal(command.fork());
         if (refusal == null) {
-            enqueue(command::copyRest, reply);
+            enqueue(
+                    out -> {
+                        command.fork().copyRest(out);
+                        tenure.annotate(command, out);
+                    },
+                    reply);
         } else {
             reply.accept(refusal);
         }

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.service;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 
 /** The work that a service does only while its replica leads. */
@@ -13,6 +14,12 @@ public interface Tenure {
      */
     @Nullable
     Answer refusal(Decoder command);
+
+    /**
+     * May add to the end of a command that is about to be queued, so that the other replicas needn't work out what the leader
+     * knows. Commands commit in the order of these calls, and after all those of earlier tenures.
+     */
+    default void annotate(Decoder command, Encoder logged) {}
 
     /** Called once the state has every write that was acknowledged before the query was sent. */
     void read(Decoder query, Consumer<Answer> reply);

@@ -1,6 +1,7 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
@@ -53,10 +54,27 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    record Submit(String id, Order order) implements CheckoutCommand {
+    /** @param provedNew the leader has found that nothing has this id, which spares each replica a search of its index */
+    record Submit(String id, Order order, boolean provedNew) implements CheckoutCommand {
+        public Submit(String id, Order order) {
+            this(id, order, false);
+        }
+
         @Override
         public void write(Encoder out) {
             order.write(out.number(SUBMIT).text(id));
+            if (provedNew) {
+                markProvedNew(out);
+            }
+        }
+
+        /** The id, if the command is a submit. */
+        public static @Nullable String idIn(Decoder command) {
+            return command.count() == SUBMIT ? command.text() : null;
+        }
+
+        public static void markProvedNew(Encoder submit) {
+            submit.flag(true);
         }
     }
 
@@ -127,7 +145,7 @@ public sealed interface CheckoutCommand extends Command {
         int tag = in.count();
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
-            case SUBMIT -> new Submit(in.text(), Order.read(in));
+            case SUBMIT -> new Submit(in.text(), Order.read(in), in.remaining() > 0 && in.flag());
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case ASK_REFUND -> AskRefund.read(in);

@@ -41,7 +41,8 @@ public final class Orchestrator implements Book {
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         Context context = new Context(nowMs, outbox, effects);
         return switch (CheckoutCommand.read(command)) {
-            case CheckoutCommand.Submit(String id, Order order) -> submit(id, order, context);
+            case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
+                submit(id, order, provedNew ? null : checkouts.find(id), context);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
                 outbox.acknowledge(ledgerShard, upTo, entry -> posted(entry, context));
@@ -57,8 +58,7 @@ public final class Orchestrator implements Book {
         };
     }
 
-    private Reply submit(String id, Order order, Context context) {
-        Checkout known = checkouts.find(id);
+    private Reply submit(String id, Order order, @Nullable Checkout known, Context context) {
         if (known != null) {
             return known.order().meansSameAs(order) ? known : Verdict.ID_REUSED;
         }
@@ -200,6 +200,11 @@ public final class Orchestrator implements Book {
     @Override
     public @Nullable Saga find(String key) {
         return key.indexOf('/') < 0 ? checkouts.find(key) : refunds.find(key);
+    }
+
+    @Override
+    public Reply show(String key) {
+        return (key.indexOf('/') < 0 ? checkouts : refunds).show(key);
     }
 
     @Override

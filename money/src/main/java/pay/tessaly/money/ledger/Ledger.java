@@ -146,6 +146,11 @@ public final class Ledger implements Book {
     }
 
     @Override
+    public Reply show(String key) {
+        return payouts.show(key);
+    }
+
+    @Override
     public void forEachOpenSaga(Consumer<Saga> action) {
         payouts.open().forEach(action);
     }

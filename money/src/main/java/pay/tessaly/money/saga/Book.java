@@ -16,6 +16,9 @@ public interface Book extends Encodable {
     @Nullable
     Saga find(String key);
 
+    /** See {@link Sagas#show}. */
+    Reply show(String key);
+
     void forEachOpenSaga(Consumer<Saga> action);
 
     /** Fills an empty book from its binary form. */

@@ -41,6 +41,20 @@ public final class Sagas<S extends Saga> implements Encodable {
         return item == null ? null : reader.apply(key, item.value());
     }
 
+    /** The reply that {@link #find}'s saga would give, without unpacking it. It must be written before anything changes. */
+    public Reply show(String key) {
+        S saga = active.get(key);
+        if (saga != null) {
+            return saga;
+        }
+        Decoder bytes = packed.get(key);
+        if (bytes != null) {
+            return Reply.of(bytes::copyRest);
+        }
+        Archive.Item item = archive.find(key);
+        return item == null ? Verdict.NOT_FOUND : Reply.of(item.value()::copyRest);
+    }
+
     public @Nullable S findOpen(String key) {
         S saga = active.get(key);
         Decoder bytes = saga == null ? packed.get(key) : null;

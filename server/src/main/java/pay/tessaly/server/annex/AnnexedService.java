@@ -73,6 +73,11 @@ public record AnnexedService(Service main, List<Annex> annexes) implements Servi
         }
 
         @Override
+        public void annotate(Decoder command, Encoder logged) {
+            main.annotate(command, logged);
+        }
+
+        @Override
         public void read(Decoder query, Consumer<Answer> reply) {
             if (isForAnnex(query)) {
                 reply.accept(Answer.ok(pick(duties, query).answer(query)::writeReply));

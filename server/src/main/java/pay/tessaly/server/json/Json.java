@@ -10,13 +10,18 @@ import pay.tessaly.base.MalformedException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads and writes JSON. */
 public final class Json {
     /** Decimals are read exactly, and a repeated field or text after the end is an error. */
-    public static final JsonMapper MAPPER = JsonMapper.builder()
+    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    // The default pool of buffers is one queue, on which all lanes would contend.
+                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                    .build())
             .enable(
                     DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
                     DeserializationFeature.FAIL_ON_TRAILING_TOKENS,

@@ -1,7 +1,10 @@
 package pay.tessaly.server.shard;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
@@ -27,6 +30,10 @@ final class CheckoutTenure extends BookTenure {
     private final OutboxRelay relay;
     private final Inspector inspector;
     private final Runnable stopMeasuring;
+
+    /** The ids of new checkouts whose submits have yet to commit. */
+    private final Set<String> starting = new HashSet<>();
+
     private long nextExpiryMs = Long.MIN_VALUE;
 
     CheckoutTenure(Site site, Leader leader, Orchestrator orchestrator) {
@@ -71,6 +78,14 @@ final class CheckoutTenure extends BookTenure {
     }
 
     @Override
+    public void annotate(Decoder command, Encoder logged) {
+        String id = CheckoutCommand.Submit.idIn(command);
+        if (id != null && orchestrator.find(id) == null && starting.add(id)) {
+            CheckoutCommand.Submit.markProvedNew(logged);
+        }
+    }
+
+    @Override
     Reply answer(Query query) {
         if (query instanceof Query.Inspect inspect) {
             return inspector.answer(inspect.query(), site.lane().loop().wallMs());
@@ -81,6 +96,9 @@ final class CheckoutTenure extends BookTenure {
     @Override
     public void changed(Saga saga) {
         super.changed(saga);
+        if (saga.version() == 1) {
+            starting.remove(saga.key());
+        }
         if (saga instanceof Checkout checkout && checkout.isFinal()) {
             inspector.finished(checkout);
         }

@@ -33,6 +33,10 @@ final class Watches {
     }
 
     void answer(Query.Find query, Consumer<Answer> reply) {
+        if (query.until() == Query.Until.NOW) {
+            reply.accept(Answer.ok(book.show(query.key())::writeReply));
+            return;
+        }
         Saga saga = book.find(query.key());
         if (saga == null || query.until().holdsFor(saga)) {
             reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
