@@ -19,7 +19,6 @@ clean_up() {
   rm -rf "$folder"
 }
 trap clean_up EXIT
-trap 'exit 124' TERM INT
 
 url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 urls() { for node; do url "$node"; done | paste -sd,; }
@@ -131,16 +130,32 @@ note_cpu() {
       $2 - old[$1] >= per { printf " %s %d", $1, ($2 - old[$1]) / per }' <(echo "$threads") -)"
 }
 
+refusals() {
+  tr -d , <"$folder/load.log" | awk -v from="$WARM_S" -v window="$WINDOW_S" '$3 == "offered" && $1 > from {
+      at = int(($1 - from - 1) / window); offered[at] += $4; refused[at] += $8; errors += $10
+    } END {
+      printf "refusals per 100 offered:"
+      for (each = 0; each <= at; each++) printf " %.0f", 100 * refused[each] / (offered[each] + 1)
+      print "; unanswered:", errors + 0
+    }'
+}
+
+interrupted() {
+  echo "interrupted at: $(tail -n 1 "$folder/load.log" | tr -s ' ')"
+  echo "events: $(<"$folder/events.txt")"
+  refusals
+  grep -hE "ERROR|Exception|Error" "$folder"/{n[0-9]*,gateway,load}.log | head -n 2 | cut -c -200
+  exit 124
+}
+trap interrupted TERM INT
+
 # Waits for the audit and sums the run up. Fails unless the audit is clean and every window accepted 99%.
 report() {
   local status=0
   wait "${pids[load]}" || status=$?
-  echo "events: $(<"$folder/events.txt")"
+  echo "events: $(<"$folder/events.txt")$(second):audited"
   [[ -f $folder/report.json ]] || { tail -n 3 "$folder/load.log" && return 1; }
-  tr -d , <"$folder/load.log" | awk -v from="$WARM_S" '$3 == "offered" && $1 > from {
-      offered += $4; refused += $8; errors += $10
-      if ($8 + $10 > $4 / 50 && shown++ < 14) seconds = seconds " " $1
-    } END { printf "of %d offered, %d refusals, %d errors%s\n", offered, refused, errors, seconds ? "; over 2% in seconds" seconds : "" }'
+  refusals
   jq -r 'def whole: if . == null then "-" else round end;
     "accepted %: \([.limits[] | select(.field == "min_accepted_share") | (.value // 0) * 1000 | floor / 10] | join(" "))",
     "\(.completed_per_s | whole) completed/s; ms: submit p99 \(.submit_p99_ms | whole), added p50/p99 \(.overhead_p50_ms | whole)/\(.overhead_p99_ms | whole), generator lag \(.generator_lag_p99_ms | whole); last final \(.heal_to_last_final_s | whole) s after heal",
