@@ -3,7 +3,8 @@ package pay.tessaly.cluster.replica;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -12,32 +13,47 @@ import pay.tessaly.cluster.store.Snapshot;
  * for last, so that the leader still has the log after it.
  */
 final class Import {
+    /** For a move. It is several times what the busiest shard's history grows by, so the copy always catches up. */
+    static final long PACED_BYTES_PER_S = 16 << 20;
+
+    private final Loop loop;
+    private final boolean paced;
     private final RemoteReplica source;
     private final ShardStore store;
     private final Consumer<@Nullable Snapshot> done;
     private long copiedUpTo;
     private boolean stopped;
 
-    /** @param done given null if the peer stopped answering */
+    /**
+     * @param paced false if the shard is short of a replica that only this copy holds back
+     * @param done given null if the peer stopped answering
+     */
     Import(
-            Router router,
+            Lane lane,
             int shard,
             String source,
             ShardStore store,
             long copiedUpTo,
+            boolean paced,
             Consumer<@Nullable Snapshot> done) {
-        this.source = new RemoteReplica(router, shard, source);
+        loop = lane.loop();
+        this.paced = paced;
+        this.source = new RemoteReplica(lane.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
         this.done = done;
     }
 
     void start() {
+        long askedMs = loop.nowMs();
         copyPiece(bytes -> {
-            if (bytes > Export.PIECE_BYTES / 2) {
-                start();
-            } else {
+            long pauseMs = paced ? askedMs + bytes * 1000L / PACED_BYTES_PER_S - loop.nowMs() : 0;
+            if (bytes <= Export.PIECE_BYTES / 2) {
                 source.snapshot(ifAnswered(this::finish));
+            } else if (pauseMs > 0) {
+                loop.schedule(pauseMs, this::start);
+            } else {
+                start();
             }
         });
     }

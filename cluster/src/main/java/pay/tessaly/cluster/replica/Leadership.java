@@ -30,6 +30,8 @@ import pay.tessaly.cluster.store.Storage;
 final class Leadership implements Leader {
     private static final int MAX_QUEUED_BATCHES = 64;
     private static final int MAX_QUEUED_READS = 50_000;
+    /** A shard with fewer commands and reads than this in a second is no burden even to a cold node. */
+    private static final int BUSY_CALLS_PER_S = 500;
 
     private record Read(Decoder query, Consumer<Answer> reply) {}
 
@@ -46,6 +48,9 @@ final class Leadership implements Leader {
     private List<Read> reads = new ArrayList<>();
     private @Nullable Round inFlight;
     private long confirmedMs;
+    private long countedSinceMs;
+    private int calls;
+    private boolean busy;
     private boolean sendDue;
     private boolean ended;
 
@@ -60,6 +65,7 @@ final class Leadership implements Leader {
         this.consensus = consensus;
         this.storage = storage;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;
+        countedSinceMs = loop.nowMs();
         tenure = service.lead(this);
         sendSoon();
     }
@@ -82,6 +88,7 @@ final class Leadership implements Leader {
 
     void read(Decoder query, Consumer<Answer> reply) {
         if (reads.size() < MAX_QUEUED_READS) {
+            calls++;
             reads.add(new Read(query, reply));
             sendSoon();
         } else {
@@ -98,6 +105,7 @@ final class Leadership implements Leader {
         if (batches.isEmpty() || batches.getLast().isFull()) {
             batches.add(new Batch(loop.nowMs()));
         }
+        calls++;
         command.write(scratch.clear());
         batches.getLast().add(scratch, reply);
         sendSoon();
@@ -155,7 +163,16 @@ final class Leadership implements Leader {
         }
     }
 
+    boolean isBusy() {
+        return busy;
+    }
+
     void tick() {
+        if (loop.nowMs() - countedSinceMs >= 1000) {
+            busy = calls >= BUSY_CALLS_PER_S;
+            calls = 0;
+            countedSinceMs = loop.nowMs();
+        }
         tenure.tick();
         sendSoon();
     }

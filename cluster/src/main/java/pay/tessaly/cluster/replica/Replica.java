@@ -192,7 +192,8 @@ final class Replica {
     }
 
     private void startImport(String address) {
-        running = new Import(lane.router(), id, address, store, copiedUpTo, this::onImported);
+        boolean paced = shard().slotOf(shared.node()) == Shard.NO_SLOT;
+        running = new Import(lane, id, address, store, copiedUpTo, paced, this::onImported);
         running.start();
     }
 

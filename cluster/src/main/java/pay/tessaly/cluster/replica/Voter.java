@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
@@ -142,12 +143,18 @@ final class Voter implements Consensus.Owner {
                 .orElse(Shard.NO_SLOT);
         if (successor == Shard.NO_SLOT) {
             postponeHandBack();
-        } else if (leaving || lane.loop().nowMs() >= handBackAtMs) {
+        } else if (leaving || (lane.loop().nowMs() >= handBackAtMs && (!current.isBusy() || hasItsTurn()))) {
             current.windDown(() -> {
                 endLeadership(successor);
                 group.handOver(successor);
             });
         }
+    }
+
+    private boolean hasItsTurn() {
+        Placement placement = lane.view().placement();
+        return Turns.isDue(
+                placement.shard(shardId), placement.shards(), lane.loop().wallMs());
     }
 
     private void postponeHandBack() {
