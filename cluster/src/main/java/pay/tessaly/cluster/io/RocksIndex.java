@@ -1,20 +1,21 @@
 package pay.tessaly.cluster.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -39,8 +40,17 @@ final class RocksIndex implements Disk.Index {
 
     private static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
 
-    /** Nearly every look-up is for a new id, so filters matter more than anything else. */
-    private static final Options OPTIONS = new Options()
+    /**
+     * Nearly every look-up is for a new id, so filters matter more than anything else. They grow with the history, so
+     * they live in one cache for all of a node's indexes, in pieces that are cheap to read again. A table of version
+     * 0.1.0 has no pieces, so its filter is pinned, which the binding has no setter for.
+     */
+    private static final String TABLES = """
+            {block_cache={capacity=64M;high_pri_pool_ratio=0.9};cache_index_and_filter_blocks=true;\
+            filter_policy=bloomfilter:10;partition_filters=true;index_type=kTwoLevelIndexSearch;\
+            metadata_cache_options={unpartitioned_pinning=kAll}}""";
+
+    private static final Options OPTIONS = new Options(new DBOptions(), tableOptions())
             .setCreateIfMissing(true)
             .setWriteBufferSize(8 << 20)
             .setMemtablePrefixBloomSizeRatio(0.05)
@@ -53,10 +63,7 @@ final class RocksIndex implements Disk.Index {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0)
             .setKeepLogFileNum(2)
-            .setMaxFileOpeningThreads(1)
-            .setTableFormatConfig(new BlockBasedTableConfig()
-                    .setFilterPolicy(new BloomFilter(10))
-                    .setBlockCache(new LRUCache(32 << 20)));
+            .setMaxFileOpeningThreads(1);
 
     private final Path folder;
     private final RocksDB db;
@@ -77,6 +84,12 @@ final class RocksIndex implements Disk.Index {
         RocksDB.loadLibrary();
     }
 
+    private static ColumnFamilyOptions tableOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("block_based_table_factory", TABLES);
+        return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+    }
+
     RocksIndex(Path folder) {
         this.folder = folder;
         try {
@@ -90,8 +103,9 @@ final class RocksIndex implements Disk.Index {
     public long find(String key) {
         try {
             // A get that misses throws a C++ exception inside the binding, which costs more than the look-up.
+            // A multiGet doesn't, but it reports damage as a missing key.
             byte[] bytes = key.getBytes(UTF_8);
-            byte[] value = db.keyMayExist(bytes, null) ? db.get(bytes) : null;
+            byte[] value = db.keyExists(bytes) ? db.get(bytes) : null;
             return value == null ? MISSING : new Decoder(value).number();
         } catch (RocksDBException failure) {
             throw corrupt(folder, failure);
@@ -136,6 +150,10 @@ final class RocksIndex implements Disk.Index {
         }
     }
 
+    long bytesOutsideCache() throws RocksDBException {
+        return db.getLongProperty("rocksdb.estimate-table-readers-mem");
+    }
+
     @Override
     public long coveredUpTo() {
         return Math.max(0, find(COVERED));
@@ -149,7 +167,9 @@ final class RocksIndex implements Disk.Index {
     /** Only damage is worth a rebuild. Any other failure is the machine's, and stops the node. */
     private static RuntimeException corrupt(Path folder, RocksDBException failure) {
         String message = "the index " + folder + " failed: " + failure.getMessage();
-        boolean damaged = failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
+        // A lost manifest is an I/O error to RocksDB, and the binding has no code for a missing file.
+        boolean damaged = (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory");
         return damaged ? new CorruptException(message) : new IllegalStateException(message, failure);
     }
 }
