@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,6 +94,16 @@ final class SmallCluster implements AutoCloseable {
 
     /** Starts a node by hand, with the first node as its seed. */
     Tpay run(String name, Path data, int httpPort, String clusterSecret, String... more) throws IOException {
+        return run(processes.gatewayUrl(), name, data, httpPort, clusterSecret, more);
+    }
+
+    /** Starts one of the cluster's nodes by hand, with this address for its gateway. */
+    Tpay runAt(URI gateway, LocalNode node, String... more) throws IOException {
+        return run(gateway, node.name(), node.data(), node.url().getPort(), secrets.clusterSecret(), more);
+    }
+
+    private Tpay run(URI gateway, String name, Path data, int httpPort, String clusterSecret, String... more)
+            throws IOException {
         List<String> arguments = new ArrayList<>(List.of(
                 "node",
                 "--name=" + name,
@@ -100,7 +111,7 @@ final class SmallCluster implements AutoCloseable {
                 "--http=127.0.0.1:" + httpPort,
                 "--listen=127.0.0.1:" + (httpPort + 100),
                 "--join=127.0.0.1:" + (node(1).url().getPort() + 100),
-                "--gateway=" + processes.gatewayUrl()));
+                "--gateway=" + gateway));
         arguments.addAll(List.of(more));
         Map<String, String> environment = Map.of(
                 "TPAY_JAVA_OPTS", "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",

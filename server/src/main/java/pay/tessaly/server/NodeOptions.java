@@ -17,7 +17,7 @@ import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.gateway.GatewayDesk;
-import pay.tessaly.server.gateway.GatewayList;
+import pay.tessaly.server.gateway.GatewayTerms;
 import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.shard.Kinds;
 import picocli.CommandLine.Option;
@@ -134,7 +134,12 @@ final class NodeOptions {
         join.forEach(PeerNetwork::parse);
         Member self = new Member(name, address, zone, roles, loops, Member.State.ACTIVE);
         return new ServerConfig(
-                new NodeConfig(self, join, acceptDataLoss, NodeConfig.LOG_SEGMENT_BYTES, GatewayList.of(gateways)),
+                new NodeConfig(
+                        self,
+                        join,
+                        acceptDataLoss,
+                        NodeConfig.LOG_SEGMENT_BYTES,
+                        GatewayTerms.of(gateways, keyTtlMs())),
                 secret("TPAY_ADMIN_KEY"),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
@@ -19,6 +21,8 @@ import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.Receiver;
 import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.GatewayTerms;
+import pay.tessaly.server.gateway.GatewayWatch;
 import pay.tessaly.server.gateway.HttpGateway;
 import pay.tessaly.server.gateway.HttpSettlements;
 import pay.tessaly.server.gateway.References;
@@ -36,6 +40,7 @@ public final class Server {
     private final Receiver.Factory receivers;
     private final NodeMeters meters;
     private final Node node;
+    private final @Nullable GatewayWatch watch;
     private final Api api;
     private final List<Route> routes;
 
@@ -64,6 +69,9 @@ public final class Server {
                 host,
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
+        watch = config.node().terms() instanceof GatewayTerms terms
+                ? new GatewayWatch(terms, node.lanes().getFirst(), feedsAt(endpoints.apply(0))).start()
+                : null;
         routes = Routes.of(config, node, meters, new ResentTransfers(this::deskOf), sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
@@ -74,22 +82,34 @@ public final class Server {
             References references = new References(lane.view().placement().clusterName());
             return new GatewayDesk(
                     lane.loop(),
-                    new HttpGateway(endpoints.apply(index), config.gatewayKey(), references),
-                    config.gatewayKeyTtlMs(),
+                    new HttpGateway(endpointsOf(lane), config.gatewayKey(), references),
+                    () -> GatewayTerms.agreedKeyTtlMs(
+                            config.gatewayKeyTtlMs(), lane.view().placement().settings()),
                     meters.of(lane));
         });
     }
 
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<Annex> annexes(Lane lane, Shard shard, Archive archive, Books books) {
-        List<Settlements> settlements = feeds.computeIfAbsent(
-                lane.index(),
-                index -> endpoints.apply(index).stream()
-                        .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
-                        .toList());
+        List<Settlements> settlements = feeds.computeIfAbsent(lane.index(), _ -> feedsAt(endpointsOf(lane)));
         return List.of(
                 new ReconcileAnnex(lane, shard, archive, new Reconciliation(shard.id(), archive, books), settlements),
                 new EventAnnex(lane, shard, archive, config.seal(), receivers));
+    }
+
+    private List<HttpGateway.Endpoint> endpointsOf(Lane lane) {
+        List<HttpGateway.Endpoint> fresh = endpoints.apply(lane.index());
+        return watch == null
+                ? fresh
+                : IntStream.range(0, fresh.size())
+                        .mapToObj(place -> watch.guard(place, lane, fresh.get(place)))
+                        .toList();
+    }
+
+    private List<Settlements> feedsAt(List<HttpGateway.Endpoint> gateways) {
+        return gateways.stream()
+                .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
+                .toList();
     }
 
     public NodeMeters meters() {

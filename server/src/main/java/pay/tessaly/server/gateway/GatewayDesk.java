@@ -3,6 +3,7 @@ package pay.tessaly.server.gateway;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.HttpClient;
@@ -39,13 +40,14 @@ public final class GatewayDesk {
 
     private final Loop loop;
     private final Gateway gateway;
-    private final long keyTtlMs;
+    private final LongSupplier agreedKeyTtlMs;
     private final long openedMs;
     private final Meters meters;
     private final Set<Resolution> unknown = new HashSet<>();
     private final RateLimit limit = new RateLimit();
     private final ArrayDeque<Resolution> underWay = new ArrayDeque<>();
     private final ArrayDeque<Resolution> newWork = new ArrayDeque<>();
+    private long safeWindowMs;
     private boolean draining;
     private long troubleUntilMs = Long.MIN_VALUE;
     private int owedCalls;
@@ -53,13 +55,14 @@ public final class GatewayDesk {
     private double peakSettledPerS;
     private int open;
 
-    public GatewayDesk(Loop loop, Gateway gateway, long keyTtlMs, Meters meters) {
+    public GatewayDesk(Loop loop, Gateway gateway, LongSupplier agreedKeyTtlMs, Meters meters) {
         this.meters = meters;
         meters.watch(this::measure);
         this.loop = loop;
         openedMs = loop.nowMs();
         this.gateway = gateway;
-        this.keyTtlMs = keyTtlMs;
+        this.agreedKeyTtlMs = agreedKeyTtlMs;
+        safeWindowMs = safeWindowMs(agreedKeyTtlMs.getAsLong());
         loop.every(1000, this::onSecond);
     }
 
@@ -104,7 +107,7 @@ public final class GatewayDesk {
     }
 
     long safeWindowMs() {
-        return safeWindowMs(keyTtlMs);
+        return safeWindowMs;
     }
 
     /** At most half a key's life, since over hours two clocks drift further apart than any fixed slack. */
@@ -174,6 +177,7 @@ public final class GatewayDesk {
     }
 
     private void onSecond() {
+        safeWindowMs = safeWindowMs(agreedKeyTtlMs.getAsLong());
         peakSettledPerS = Math.max(peakSettledPerS * PEAK_KEPT_PER_S, settledThisSecond);
         settledThisSecond = 0;
         limit.onSecond(loop.nowMs());

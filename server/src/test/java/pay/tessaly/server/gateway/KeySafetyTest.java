@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.HttpClient;
+import pay.tessaly.server.gateway.GatewayTerms.Proof;
 
 /** A key is sent again only to a gateway that still knows it. */
 class KeySafetyTest {
@@ -26,6 +28,23 @@ class KeySafetyTest {
         assertThatNoException().isThrownBy(() -> list(addresses).check(FOUNDED));
     }
 
+    @Test
+    void aNewAddressIsTakenOnTrustOnlyByAClusterOfTheFirstReleaseThatHasNoMarkYet() {
+        GatewayTerms renamed = list("a,renamed");
+        assertThat(renamed.proofOf(0, FOUNDED)).isEqualTo(Proof.NONE_NEEDED);
+        assertThat(renamed.proofOf(1, FOUNDED)).isEqualTo(Proof.IMPOSSIBLE);
+        assertThat(renamed.proofOf(1, Map.of("gateways", "a,b"))).isEqualTo(Proof.NONE_NEEDED);
+        assertThat(renamed.proofOf(1, Map.of("gateways", "a,b", GatewayTerms.markSetting(1), "op_1")))
+                .isEqualTo(Proof.BY_MARK);
+    }
+
+    @Test
+    void aNodeUsesTheShorterOfItsOwnKeyLifetimeAndTheClusters() {
+        assertThat(GatewayTerms.agreedKeyTtlMs(86_400_000, FOUNDED)).isEqualTo(40_000);
+        assertThat(GatewayTerms.agreedKeyTtlMs(40_000, new GatewayTerms(List.of("a"), 900_000).settings()))
+                .isEqualTo(40_000);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {40_000, 68_000, 900_000, 86_400_000})
     void theSafeWindowAllowsForAClockThatIsTwoPercentSlow(long keyTtlMs) {
@@ -35,7 +54,7 @@ class KeySafetyTest {
         assertThat(Gateway.SEARCH_LAG_MS + lastArrivalMs).isLessThan(keyTtlMs);
     }
 
-    private static GatewayList list(String addresses) {
-        return new GatewayList(List.of(addresses.split(",")));
+    private static GatewayTerms list(String addresses) {
+        return new GatewayTerms(List.of(addresses.split(",")), 40_000);
     }
 }
