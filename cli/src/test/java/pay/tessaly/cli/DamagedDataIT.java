@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +30,7 @@ import pay.tessaly.cluster.store.Format;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DamagedDataIT {
     private static final int CHECKOUTS = 20;
+    private static final Pattern LOSS_NAME = Pattern.compile("--accept-data-loss=(\\w+)");
 
     private SmallCluster cluster;
     private int sparePort;
@@ -168,15 +170,15 @@ class DamagedDataIT {
 
         List<Tpay> resumed = new ArrayList<>();
         try {
-            for (LocalNode node : cluster.processes.nodes()) {
-                node.process().kill();
-                resumed.add(cluster.run(
-                        node.name(),
-                        node.data(),
-                        node.url().getPort(),
-                        cluster.secrets.clusterSecret(),
-                        "--accept-data-loss"));
-            }
+            // A name from before the last start is what a flag that was left in a unit file would hold.
+            String stale = lossName(Files.readString(cluster.folder.resolve("n1.log")))
+                    + ','
+                    + lossName(Files.readString(cluster.folder.resolve("n2.log")));
+            cluster.processes.nodes().forEach(node -> node.process().kill());
+            restartAll(resumed, "--accept-data-loss");
+            awaitLossNames(resumed);
+            restartAll(resumed, "--accept-data-loss=" + stale);
+            restartAll(resumed, "--accept-data-loss=" + awaitLossNames(resumed));
             cluster.awaitReady(1);
             for (int number = 0; number < CHECKOUTS; number++) {
                 assertThat(cluster.api(1)
@@ -194,5 +196,26 @@ class DamagedDataIT {
         } finally {
             resumed.forEach(node -> node.process().destroyForcibly().onExit().join());
         }
+    }
+
+    private void restartAll(List<Tpay> running, String flag) throws IOException {
+        running.forEach(node -> node.process().destroyForcibly().onExit().join());
+        running.clear();
+        for (LocalNode node : cluster.processes.nodes()) {
+            running.add(cluster.runAt(cluster.processes.gatewayUrl(), node, flag));
+        }
+    }
+
+    /** Only a node that has halted gives one. */
+    private static String awaitLossNames(List<Tpay> running) throws Exception {
+        List<String> names = new ArrayList<>();
+        for (Tpay node : running) {
+            names.add(node.await(LOSS_NAME.pattern()));
+        }
+        return String.join(",", names);
+    }
+
+    private static String lossName(String log) {
+        return LOSS_NAME.matcher(log).results().toList().getLast().group(1);
     }
 }

@@ -78,7 +78,7 @@ public final class Node {
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
                 : services.create(lane, shard, archive);
         shared = new Replicas.Shared(
-                self.name(), config.acceptDataLoss(), storage, all, new Semaphore(MAX_IMPORTS), leaving);
+                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), leaving);
         lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
     }
 

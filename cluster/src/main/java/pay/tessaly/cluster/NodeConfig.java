@@ -3,14 +3,14 @@ package pay.tessaly.cluster;
 import java.util.List;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Terms;
+import pay.tessaly.cluster.replica.LossConsent;
 
 /**
  * How one node is set up.
  *
  * @param seeds the addresses of a few members
- * @param acceptDataLoss lets a halted shard go on from whatever its replicas still have
  * @param logSegmentBytes a shard is checkpointed about every ten segments
  */
-public record NodeConfig(Member self, List<String> seeds, boolean acceptDataLoss, int logSegmentBytes, Terms terms) {
+public record NodeConfig(Member self, List<String> seeds, LossConsent lossConsent, int logSegmentBytes, Terms terms) {
     public static final int LOG_SEGMENT_BYTES = 16 << 20;
 }

@@ -22,6 +22,7 @@ import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.io.Workers;
+import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.HttpClient;
@@ -102,6 +103,7 @@ public final class NodeCommand implements Callable<Integer> {
                                 .toList()));
         watchExpiry(server, clients, "clients");
         watchExpiry(server, peers, "nodes");
+        acceptLossIfNamed(config.node().lossConsent(), host, server.node());
         network.listen(group, listen, server.node()::receive);
         HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();
@@ -112,6 +114,15 @@ public final class NodeCommand implements Callable<Integer> {
                 options.listen,
                 options.loops);
         return server.node();
+    }
+
+    private void acceptLossIfNamed(LossConsent consent, Host host, Node node) {
+        if (consent.redeem(host.disk(), options.acceptedLosses)) {
+            LOG.warn("the loss of data that halted this node's shards is accepted");
+            consent.grant(node.view(), options.name);
+        } else if (!options.acceptedLosses.isEmpty()) {
+            LOG.warn("--accept-data-loss has no effect, since it lacks the name from this node's last run");
+        }
     }
 
     private static void watchExpiry(Server server, @Nullable Identity identity, String shownTo) {

@@ -3,6 +3,9 @@ package pay.tessaly.server;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
@@ -105,8 +109,12 @@ final class NodeOptions {
 
     @Option(
             names = "--accept-data-loss",
-            description = "Let a shard that has halted, after two replicas lost their data, go on from what is left.")
-    boolean acceptDataLoss;
+            arity = "0..1",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "Let halted shards go on from what is left of their data. The log of the node's last run gives the NAME, which works once.")
+    List<String> acceptedLosses = new ArrayList<>();
 
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
@@ -137,7 +145,7 @@ final class NodeOptions {
                 new NodeConfig(
                         self,
                         join,
-                        acceptDataLoss,
+                        new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
                         GatewayTerms.of(gateways, keyTtlMs())),
                 secret("TPAY_ADMIN_KEY"),

@@ -26,12 +26,11 @@ public final class Replicas {
     /**
      * What the replicas of one node share.
      *
-     * @param acceptDataLoss lets a halted shard go on from whatever its replicas still have
      * @param imports limits how many of them copy state at once, to leave the disk and the network to live traffic
      */
     public record Shared(
             String node,
-            boolean acceptDataLoss,
+            LossConsent lossConsent,
             Storage storage,
             Service.Factory services,
             Semaphore imports,

@@ -48,6 +48,7 @@ final class Voter implements Consensus.Owner {
     private final int slot;
     private final int epoch;
     private final RestartRule rule;
+    private final boolean acceptsLoss;
     private @Nullable Service service;
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
@@ -61,6 +62,7 @@ final class Voter implements Consensus.Owner {
         this.shardId = shard.id();
         this.slot = slot;
         epoch = shard.seats().get(slot).epoch();
+        acceptsLoss = shared.lossConsent().take(shardId);
         rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
     }
 
@@ -219,12 +221,12 @@ final class Voter implements Consensus.Owner {
 
     private void onReport(int from, RestartRule.Report report) {
         boolean wasHalted = rule.isHalted();
-        rule.onReport(from, report, lane.view().placement().isFounded() && !shared.acceptDataLoss());
+        rule.onReport(from, report, lane.view().placement().isFounded() && !acceptsLoss);
         if (rule.isHalted() && !wasHalted) {
             LOG.error("""
                     shard {} is halted: two of its replicas ({}) have lost their data, so the third may lack acknowledged writes. \
-                    Put one of the lost data folders back. Failing that, restart all three nodes once with --accept-data-loss \
-                    to go on from what is left, and then reconcile""", shardId, shard().seats());
+                    Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
+                    to go on from what is left, and then reconcile""", shardId, shard().seats(), shared.lossConsent().name());
         }
         startIfAllowed();
     }

@@ -13,7 +13,8 @@ public enum Format {
     CHECKPOINT(1),
     /** Also covers the index, which is made from it. */
     HISTORY(1),
-    BACKUP(1);
+    BACKUP(1),
+    RUN(1);
 
     /** A file from another release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

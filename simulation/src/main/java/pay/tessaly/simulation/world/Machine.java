@@ -13,6 +13,7 @@ import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Terms;
+import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -95,19 +96,22 @@ public final class Machine {
                 started.newStrand(true),
                 () -> started.newStrand(true));
         started.run(() -> {
+            LossConsent consent = new LossConsent(name());
             server = new Server(
-                    config(),
+                    config(consent),
                     host,
                     lane -> List.of(world.gateway().endpoint(this, loops.get(lane))),
                     (lane, _) -> world.receiver(loops.get(lane)));
+            if (acceptDataLoss) {
+                consent.grant(server.node().view(), name());
+            }
             server.node().start();
         });
     }
 
-    private ServerConfig config() {
+    private ServerConfig config(LossConsent consent) {
         return new ServerConfig(
-                new NodeConfig(
-                        member, world.seeds(), acceptDataLoss, world.shape().logSegmentBytes(), Terms.NONE),
+                new NodeConfig(member, world.seeds(), consent, world.shape().logSegmentBytes(), Terms.NONE),
                 Client.ADMIN_KEY,
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
