@@ -159,7 +159,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public Index openIndex(String folder) {
-        return indexes.computeIfAbsent(folder, _ -> new MemoryIndex());
+        return indexes.computeIfAbsent(folder, _ -> new MemoryIndex()).opened();
     }
 
     @Override
@@ -169,6 +169,7 @@ public final class MemoryDisk implements Disk {
 
     private final class OpenFile implements File {
         private final MemoryFile file;
+        private boolean closed;
 
         OpenFile(MemoryFile file) {
             this.file = file;
@@ -181,6 +182,7 @@ public final class MemoryDisk implements Disk {
 
         @Override
         public byte[] read(long position, int length) {
+            Violation.unless(!closed, "a closed file is read, which would stop a real node");
             return file.read(position, length);
         }
 
@@ -209,6 +211,8 @@ public final class MemoryDisk implements Disk {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            closed = true;
+        }
     }
 }

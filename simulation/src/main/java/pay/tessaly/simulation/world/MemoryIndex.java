@@ -14,9 +14,11 @@ final class MemoryIndex implements Disk.Index {
     private final List<Addition> additions = new ArrayList<>();
     private final Map<String, Long> positions = new HashMap<>();
     private boolean damaged;
+    private boolean closed;
 
     @Override
     public long find(String key) {
+        Violation.unless(!closed, "a closed index is read, which would crash a real node");
         if (damaged && key.hashCode() % 3 == 0) {
             throw new CorruptException("a block of the index fails its checksum");
         }
@@ -35,7 +37,14 @@ final class MemoryIndex implements Disk.Index {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        closed = true;
+    }
+
+    MemoryIndex opened() {
+        closed = false;
+        return this;
+    }
 
     void damage() {
         damaged = true;
