@@ -93,7 +93,8 @@ export const CLIENT_PROMISES = [
         const { verb, status, answer } = call;
         if (isRefusal(call)) expect(answer.retriable && call.retryAfter, call);
         else if (isUnknown(call)) expect(answer.retriable && answer.code === "outcome_unknown", call);
-        else if (answer.code === "already_paid") expect(status === 409 && facts.namesItsLostPayout(call), call);
+        else if (verb === "put" && answer.code === "already_paid")
+          expect(status === 409 && facts.namesItsLostPayout(call), call);
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
         else if (verb === "balance" || verb === "trial") expect(status === 200, call);
