@@ -16,6 +16,8 @@ tests:
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+0x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '3+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
+      - {series: 'tpay_open_breaks', values: '0+0x200'}
+      - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '0+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '30000000+0x200'}
@@ -40,6 +42,8 @@ tests:
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+600x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '300+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
+      - {series: 'tpay_open_breaks', values: '3+0x200'}
+      - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '86400+0x200'}
@@ -47,4 +51,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 13
+          - value: 15

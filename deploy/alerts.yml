@@ -92,6 +92,24 @@ groups:
           summary: 'Captured checkouts have waited {{ $value | humanizeDuration }} for the ledger'
           runbook: docs/runbook.md#outboxbehind
 
+      - alert: BreaksOpen
+        expr: 'sum(tpay_open_breaks) > 0'
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'The books and the gateway differ in {{ $value }} places'
+          runbook: docs/runbook.md#breaksopen
+
+      - alert: ReconciliationBehind
+        expr: 'max(tpay_reconciliation_lag_seconds) > 600'
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'Reconciliation is {{ $value | humanizeDuration }} behind'
+          runbook: docs/runbook.md#reconciliationbehind
+
       - alert: DiskFilling
         expr: 'tpay_disk_free_bytes < 5 * 2^30 or predict_linear(tpay_disk_free_bytes[1h], 6 * 3600) < 0'
         for: 10m

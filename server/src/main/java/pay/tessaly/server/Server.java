@@ -93,7 +93,13 @@ public final class Server {
     private List<Annex> annexes(Lane lane, Shard shard, Archive archive, Books books) {
         List<Settlements> settlements = feeds.computeIfAbsent(lane.index(), _ -> feedsAt(endpointsOf(lane)));
         return List.of(
-                new ReconcileAnnex(lane, shard, archive, new Reconciliation(shard.id(), archive, books), settlements),
+                new ReconcileAnnex(
+                        lane,
+                        shard,
+                        archive,
+                        new Reconciliation(shard.id(), archive, books),
+                        settlements,
+                        meters.of(lane)),
                 new EventAnnex(lane, shard, archive, config.seal(), receivers));
     }
 

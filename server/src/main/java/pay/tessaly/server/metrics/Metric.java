@@ -21,7 +21,11 @@ public enum Metric {
     LEADERLESS_SHARDS(Type.SHARED, "Shards of which this node knows no live leader."),
     INTAKE_PAUSED(Type.SHARED, "1 while new work of this kind is refused.", "kind"),
     DISK_FREE_BYTES(Type.GAUGE, "Free space on the data folder's disk. New work is refused below 512 MiB."),
-    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS(Type.GAUGE, "When a certificate of this node expires.", "shown_to");
+    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS(Type.GAUGE, "When a certificate of this node expires.", "shown_to"),
+    OPEN_BREAKS(
+            Type.GAUGE,
+            "Differences from the gateway's record that nobody has resolved, on the shards that this node leads."),
+    RECONCILIATION_LAG(Type.AGE, "The age of the oldest thing that reconciliation may not have looked at.");
 
     static final List<Metric> ALL = List.of(values());
 

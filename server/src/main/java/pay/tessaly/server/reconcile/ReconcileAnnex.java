@@ -13,13 +13,15 @@ import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.gateway.Settlements;
+import pay.tessaly.server.metrics.Meters;
 
 /**
  * Reconciliation on one replica of a shard.
  *
  * @param feeds one for each gateway
  */
-public record ReconcileAnnex(Lane lane, Shard shard, Archive archive, Reconciliation state, List<Settlements> feeds)
+public record ReconcileAnnex(
+        Lane lane, Shard shard, Archive archive, Reconciliation state, List<Settlements> feeds, Meters meters)
         implements Annex {
     public static Encodable addressed(ReconcileCommand command) {
         return Annex.addressed(RECONCILIATION, command);

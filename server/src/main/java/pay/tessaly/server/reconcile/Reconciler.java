@@ -17,6 +17,8 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.gateway.References;
+import pay.tessaly.server.metrics.Metric;
+import pay.tessaly.server.metrics.Readings;
 import pay.tessaly.server.shard.Kinds;
 
 /** A shard's reconciliation while one replica leads: it fetches rows, has them matched, and commits the results. */
@@ -36,6 +38,8 @@ final class Reconciler implements Annex.Duty {
     private final Leader leader;
     private final Matching matching;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
+    private final long startedMs;
+    private final Runnable stopMeasuring;
     private long proposedAdvances;
     private long committedAtMs = Matching.NEVER;
     private long proposedUpToMs = Matching.NEVER;
@@ -48,6 +52,7 @@ final class Reconciler implements Annex.Duty {
         this.leader = leader;
         state = annex.state();
         lane = annex.lane();
+        startedMs = lane.loop().nowMs();
         proposedAdvances = state.advances();
         matching = new Matching(
                 annex.archive(),
@@ -55,7 +60,16 @@ final class Reconciler implements Annex.Duty {
                 new References(lane.view().placement().clusterName()),
                 annex.feeds().size(),
                 this::propose,
-                lane.loop().nowMs());
+                startedMs);
+        stopMeasuring = annex.meters().watch(this::measure);
+    }
+
+    /** A leader that has never reached the feed's end is at least as far behind as it has led. */
+    private void measure(Readings readings) {
+        readings.add(Metric.OPEN_BREAKS, state.breaks().openCount());
+        readings.add(
+                Metric.RECONCILIATION_LAG,
+                lane.loop().nowMs() - (committedUpToMs == Matching.NEVER ? startedMs : committedUpToMs));
     }
 
     @Override
@@ -176,5 +190,6 @@ final class Reconciler implements Annex.Duty {
     @Override
     public void end() {
         ended = true;
+        stopMeasuring.run();
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.reconcile;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import pay.tessaly.gateway.OperationRecord;
 import pay.tessaly.gateway.OperationStatus;
 import pay.tessaly.gateway.OperationType;
 import pay.tessaly.simulation.Scenario;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -123,6 +125,7 @@ public final class Discrepancies implements Scenario {
         Violation.unless(found.equals(expected), "the breaks should be %s, but are %s", expected, found);
         breaks.forEach(each -> time.count("break: " + each.path("cause").asString(), 1));
         checkLateFacts();
+        checkMetrics(Trade.readAll(world, BREAKS + "?after=", "", "breaks").size());
         for (JsonNode open : Trade.readAll(world, BREAKS + "?after=", "", "breaks")) {
             Reply reply = world.client().await("POST", resolvePath(open), resolution(open));
             Violation.unless(reply.isSuccess() || reply.status() == 409, "a break can't be resolved: %s", reply);
@@ -226,5 +229,29 @@ public final class Discrepancies implements Scenario {
             case REFUND, PAYOUT, CHARGEBACK -> -operation.amount();
             case AUTHORIZATION, VOID -> 0;
         };
+    }
+
+    /** Each leader reports its own shards. */
+    private void checkMetrics(int openBreaks) {
+        double counted = 0;
+        double lagS = 0;
+        for (Machine machine : world.machines()) {
+            List<Reply> scraped = new ArrayList<>();
+            world.client().call(machine, "GET", "/metrics", "", scraped::add);
+            time.passUntil(() -> !scraped.isEmpty(), 60_000);
+            counted += gauge(scraped.getFirst(), "tpay_open_breaks");
+            lagS = Math.max(lagS, gauge(scraped.getFirst(), "tpay_reconciliation_lag_seconds"));
+        }
+        Violation.unless(counted == openBreaks, "the metrics show %s of %s open breaks", counted, openBreaks);
+        Violation.unless(lagS > 0 && lagS < 60, "the metrics show a lag of %s s at rest", lagS);
+    }
+
+    private static double gauge(Reply metrics, String name) {
+        return metrics.body()
+                .asString("")
+                .lines()
+                .filter(line -> line.startsWith(name + ' '))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
     }
 }
