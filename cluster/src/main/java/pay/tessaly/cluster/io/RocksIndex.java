@@ -3,9 +3,6 @@ package pay.tessaly.cluster.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
@@ -16,14 +13,12 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.rocksdb.util.Environment;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
@@ -32,7 +27,7 @@ import pay.tessaly.cluster.host.Disk;
 /** A history's index in RocksDB. It has no log of its own: what a crash loses is read from the history again. */
 final class RocksIndex implements Disk.Index {
     static {
-        loadLibrary();
+        RocksLibrary.load();
     }
 
     /** No record has the empty key. */
@@ -67,22 +62,6 @@ final class RocksIndex implements Disk.Index {
 
     private final Path folder;
     private final RocksDB db;
-
-    /** A loaded library needs no file. RocksDB would delete its copy on a normal exit, which a node never makes. */
-    private static void loadLibrary() {
-        try {
-            Path scratch = Files.createTempDirectory("tpay-rocksdb");
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(scratch.toString());
-            } finally {
-                Files.deleteIfExists(scratch.resolve(Environment.getJniLibraryFileName("rocksdb")));
-                Files.delete(scratch);
-            }
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
-        RocksDB.loadLibrary();
-    }
 
     private static ColumnFamilyOptions tableOptions() {
         Properties properties = new Properties();
