@@ -37,6 +37,13 @@ class UpIT {
                     .isEqualTo("completed");
         }
 
+        for (String node : List.of("n1", "n2", "n3")) {
+            assertThat(folder.resolve("tpay-data").resolve(node + ".log"))
+                    .content()
+                    .contains("handing over")
+                    .doesNotContain("\"level\":\"ERROR\"");
+        }
+
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
             AdminClient.Answer balance =
