@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,22 +13,19 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.VirtualLoop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 
-class RouterTest implements Loop {
-    private record Timer(long atMs, Runnable task) {}
-
+class RouterTest {
     private record Sent(String address, long callId) {}
 
-    private final List<Timer> timers = new ArrayList<>();
+    private final VirtualLoop loop = new VirtualLoop();
     private final List<Sent> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final View view = new View();
-    private final Router router = new Router(0, this, new Mail(this, view, this::onPacket), view);
-    private long nowMs;
+    private final Router router = new Router(0, loop, new Mail(loop, view, this::onPacket), view);
 
     @BeforeEach
     void write() {
@@ -41,7 +36,7 @@ class RouterTest implements Loop {
                 members.stream().map(member -> new Shard.Seat(member.name(), 1)).toList();
         view.adopt(new Placement(1, 1, true, members, List.of(new Shard(0, "kind", 0, seats, 0, null)), Map.of()));
         router.write(0, out -> out.number(1), ok -> ok.bytes().length == 0, answers::add);
-        pass(1);
+        loop.pass(1);
     }
 
     static Stream<Arguments> verdicts() {
@@ -54,7 +49,7 @@ class RouterTest implements Loop {
     @ParameterizedTest
     @MethodSource("verdicts")
     void nothingIsRefusedWhileAnEarlierCopyIsAbout(Answer answer, Class<?> whileAbout) {
-        pass(1100);
+        loop.pass(1100);
         answer(answer);
         assertThat(sent).hasSize(2);
         assertThat(answers).singleElement().isInstanceOf(whileAbout);
@@ -71,9 +66,9 @@ class RouterTest implements Loop {
 
     @Test
     void aSilentLeaderThatItsPeersStillNameCostsLittleTime() {
-        pass(1050);
+        loop.pass(1050);
         answer(new Answer.NotLeader(0));
-        pass(350);
+        loop.pass(350);
         assertThat(sent).extracting(Sent::address).containsExactly("a", "b", "a", "b");
     }
 
@@ -81,7 +76,7 @@ class RouterTest implements Loop {
         Encoder letter = new Encoder().number(sent.getLast().callId);
         answer.write(letter);
         router.onAnswer(new Decoder(letter.toBytes()));
-        pass(1);
+        loop.pass(1);
     }
 
     private void onPacket(String address, byte[] packet) {
@@ -90,39 +85,5 @@ class RouterTest implements Loop {
         Decoder call = Letter.read(in).body();
         call.count();
         sent.add(new Sent(address, call.number()));
-    }
-
-    private void pass(long durationMs) {
-        for (long untilMs = nowMs + durationMs; nowMs < untilMs; nowMs++) {
-            List<Timer> due =
-                    timers.stream().filter(timer -> timer.atMs <= nowMs).toList();
-            timers.removeAll(due);
-            due.forEach(timer -> timer.task.run());
-        }
-    }
-
-    @Override
-    public void execute(Runnable task) {
-        schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-        timers.add(new Timer(nowMs + delayMs, task));
-    }
-
-    @Override
-    public long nowMs() {
-        return nowMs;
-    }
-
-    @Override
-    public long wallMs() {
-        return nowMs;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new Random(1);
     }
 }

@@ -4,15 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Random;
 import java.util.Set;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.VirtualLoop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Letter;
@@ -64,46 +60,6 @@ class SurveyTest {
         @Override
         public Sum read(Decoder answer) {
             return new Sum(answer.number());
-        }
-    }
-
-    private static final class VirtualLoop implements Loop {
-        private record Task(long atMs, Runnable work) {}
-
-        private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::atMs));
-        private final RandomGenerator random = new Random(1);
-        private long nowMs;
-
-        void runAll() {
-            for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-                nowMs = task.atMs;
-                task.work.run();
-            }
-        }
-
-        @Override
-        public long nowMs() {
-            return nowMs;
-        }
-
-        @Override
-        public long wallMs() {
-            return nowMs;
-        }
-
-        @Override
-        public void schedule(long delayMs, Runnable work) {
-            tasks.add(new Task(nowMs + delayMs, work));
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return random;
-        }
-
-        @Override
-        public void execute(Runnable work) {
-            schedule(0, work);
         }
     }
 

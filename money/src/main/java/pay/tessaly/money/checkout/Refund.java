@@ -114,11 +114,6 @@ public final class Refund implements Saga {
     }
 
     @Override
-    public int version() {
-        return isFinal() ? 2 : 1;
-    }
-
-    @Override
     public boolean isFinal() {
         return phase != Phase.PENDING;
     }

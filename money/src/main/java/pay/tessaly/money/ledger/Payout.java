@@ -104,7 +104,7 @@ public final class Payout implements Saga {
 
     @Override
     public int version() {
-        return phase == Phase.RETURNED ? 3 : isFinal() ? 2 : 1;
+        return phase == Phase.RETURNED ? 3 : Saga.super.version();
     }
 
     @Override

@@ -10,7 +10,9 @@ public interface Saga extends Encodable, Reply {
     String key();
 
     /** Rises with every change that a client can see. */
-    int version();
+    default int version() {
+        return isFinal() ? 2 : 1;
+    }
 
     boolean isFinal();
 

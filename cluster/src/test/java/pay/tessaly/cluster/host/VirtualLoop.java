@@ -1,0 +1,60 @@
+package pay.tessaly.cluster.host;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/** A loop whose time passes only when a test says so. */
+public final class VirtualLoop implements Loop {
+    private record Task(long atMs, long number, Runnable work) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::number));
+    private final RandomGenerator random = new Random(1);
+    private long nowMs;
+    private long scheduled;
+
+    public void runAll() {
+        runBefore(Long.MAX_VALUE);
+    }
+
+    public void pass(long durationMs) {
+        long untilMs = nowMs + durationMs;
+        runBefore(untilMs);
+        nowMs = untilMs;
+    }
+
+    private void runBefore(long untilMs) {
+        while (!tasks.isEmpty() && tasks.element().atMs < untilMs) {
+            Task task = tasks.remove();
+            nowMs = task.atMs;
+            task.work.run();
+        }
+    }
+
+    @Override
+    public long nowMs() {
+        return nowMs;
+    }
+
+    @Override
+    public long wallMs() {
+        return nowMs;
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable work) {
+        tasks.add(new Task(nowMs + delayMs, scheduled++, work));
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable work) {
+        schedule(0, work);
+    }
+}
