@@ -127,6 +127,7 @@ test("find why a checkout is stuck, and re-drive it", async () => {
   await press("Pay");
   await see("Checkout saved");
   await page.goto(`${base}/#/checkouts?show=stuck&for_s=0`);
+  await see("Refunds and payouts");
   await page.getByRole("row").filter({ hasText: "The gateway isn't answering" }).getByRole("link").click();
   await see("Outcome unknown");
   await press("Re-drive now");

@@ -55,6 +55,8 @@
  */
 
 /** @typedef {{checkouts: Checkout[], total?: number, silent_shards: number}} CheckoutList */
+/** @typedef {{type: string, id: string, checkout?: string, seller?: string, currency: string, amount: number, waiting: {cause: string, for_ms: number}}} StuckTransfer */
+/** @typedef {{transfers: StuckTransfer[], total: number, silent_shards: number}} TransferList */
 /** @typedef {{activity: string, requests: number, outcome_unknown: boolean, last_result?: string, next_in_ms?: number}} Progress */
 
 /**

@@ -1,8 +1,21 @@
-/** @import { Checkout, CheckoutList, Place } from "../types.js" */
+/** @import { Checkout, CheckoutList, Place, TransferList } from "../types.js" */
 import { get, url } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, plural, time, words } from "../format.js";
-import { badge, checkoutLink, empty, heading, here, notice, quiet, sum, table, tabs } from "../parts.js";
+import {
+  badge,
+  checkoutLink,
+  empty,
+  heading,
+  here,
+  notice,
+  quiet,
+  section,
+  sellerLink,
+  sum,
+  table,
+  tabs,
+} from "../parts.js";
 
 /** @type {Record<string, string>} */
 export const CAUSES = {
@@ -54,15 +67,38 @@ const stuckTable = ({ checkouts }, forS) =>
       ["Open calls", (each) => count(each.waiting?.open_calls ?? 0), "number"],
       ["Waiting for", (each) => duration(each.waiting?.for_ms ?? 0), "number"],
     ],
-    empty("Nothing is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
+    empty("No checkout is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
+  );
+
+/** @param {TransferList} list */
+const transferSection = ({ transfers, total, silent_shards }) =>
+  section(
+    "Refunds and payouts",
+    total > 0 && quiet(`Showing ${count(transfers.length)} of ${count(total)}`),
+    silent_shards > 0 &&
+      notice("warn", `${plural(silent_shards, "shard")} didn't answer`, "Their refunds or payouts are left out."),
+    table(
+      transfers,
+      [
+        ["Amount", (each) => sum(each.amount, each.currency), "number"],
+        ["Payment", (each) => `${words(each.type)} ${each.id}`],
+        ["Of", (each) => (each.checkout ? checkoutLink(each.checkout) : sellerLink(each.seller ?? ""))],
+        ["Why", (each) => CAUSES[each.waiting.cause], "wide"],
+        ["Waiting for", (each) => duration(each.waiting.for_ms), "number"],
+      ],
+      empty("No refund or payout is stuck", "None has been waiting for this long."),
+    ),
   );
 
 /** @param {Place} place */
 export async function checkoutsPage({ query }) {
   const showsStuck = query.get("show") === "stuck";
   const forS = query.get("for_s") ?? "10";
-  /** @type {CheckoutList} */
-  const list = await get(showsStuck ? url`/v1/stuck-checkouts?for_s=${forS}` : "/v1/recent-checkouts?limit=25");
+  /** @type {[CheckoutList, TransferList | false]} */
+  const [list, transfers] = await Promise.all([
+    get(showsStuck ? url`/v1/stuck-checkouts?for_s=${forS}` : "/v1/recent-checkouts?limit=25"),
+    showsStuck && get(url`/v1/stuck-transfers?for_s=${forS}`),
+  ]);
   const ages = Object.entries(AGES).map(([label, seconds]) =>
     h("a.chip", { href: here({ for_s: seconds }), "aria-current": seconds === forS && "true" }, label),
   );
@@ -87,5 +123,6 @@ export async function checkoutsPage({ query }) {
         shown > 0 && quiet(`Showing ${count(shown)} of ${count(list.total ?? 0)}`),
       ),
     showsStuck ? stuckTable(list, forS) : recentTable(list),
+    transfers && transferSection(transfers),
   ];
 }

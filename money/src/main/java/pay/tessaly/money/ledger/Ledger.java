@@ -2,6 +2,7 @@ package pay.tessaly.money.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -130,6 +131,10 @@ public final class Ledger implements Book {
         Payout payout = requireNonNull(payouts.find(key));
         payout.markReturned();
         payouts.changed(payout, Effects.NONE);
+    }
+
+    public List<Payout> openPayouts() {
+        return payouts.open();
     }
 
     public boolean isOpen(String key) {

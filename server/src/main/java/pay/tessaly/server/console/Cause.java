@@ -1,11 +1,12 @@
 package pay.tessaly.server.console;
 
 import java.util.Comparator;
-import pay.tessaly.money.checkout.Checkout;
+import java.util.List;
 import pay.tessaly.server.gateway.CallProgress;
-import pay.tessaly.server.shard.Inspection;
+import pay.tessaly.server.json.Json;
+import tools.jackson.core.JsonGenerator;
 
-/** Why an open checkout isn't final yet. Of several that apply, the first is the one to tell. */
+/** Why an open payment isn't final yet. Of several that apply, the first is the one to tell. */
 enum Cause {
     GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
             + "The call is repeated under the same key until the answer is definite."),
@@ -23,15 +24,17 @@ enum Cause {
         this.explanation = explanation;
     }
 
-    String explanation() {
-        return explanation;
+    void show(long forMs, List<CallProgress> calls, JsonGenerator json) {
+        json.writeObjectPropertyStart("waiting")
+                .writeStringProperty("cause", Json.name(this))
+                .writeStringProperty("detail", explanation)
+                .writeNumberProperty("for_ms", Math.max(0, forMs))
+                .writeNumberProperty("open_calls", calls.size())
+                .writeEndObject();
     }
 
-    static Cause of(Inspection open) {
-        return open.calls().stream()
-                .map(Cause::of)
-                .min(Comparator.naturalOrder())
-                .orElse(open.checkout().phase() == Checkout.Phase.HELD ? CAPTURE_REQUEST : LEDGER);
+    static Cause of(List<CallProgress> calls, Cause withNoCall) {
+        return calls.stream().map(Cause::of).min(Comparator.naturalOrder()).orElse(withNoCall);
     }
 
     private static Cause of(CallProgress call) {

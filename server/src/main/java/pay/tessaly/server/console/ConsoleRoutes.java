@@ -26,12 +26,12 @@ public final class ConsoleRoutes {
 
     /** @param sandbox empty unless {@code tpay up} started this node */
     public static List<Route> of(Node node, NodeMeters meters, List<Route> sandbox) {
-        CheckoutLists lists = new CheckoutLists(node);
-        node.survey().offer(lists);
+        PaymentLists lists = new PaymentLists(node);
         List<Route> routes = new ArrayList<>(List.of(
                 new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty())),
                 new Route("GET", "/v1/overview", Access.READ, new Overview(node, meters)::serve),
                 new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck),
+                new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
                 new Route("GET", "/v1/recent-checkouts", Access.READ, lists::recent),
                 new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false)),
                 new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));

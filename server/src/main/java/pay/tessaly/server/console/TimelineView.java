@@ -22,13 +22,8 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         Views.checkout(checkout, json);
         json.writeNumberProperty("total", checkout.order().total());
         if (!checkout.isFinal()) {
-            Cause cause = Cause.of(inspection);
-            json.writeObjectPropertyStart("waiting")
-                    .writeStringProperty("cause", Json.name(cause))
-                    .writeStringProperty("detail", cause.explanation())
-                    .writeNumberProperty("for_ms", ageMs(checkout.waitingSinceMs()))
-                    .writeNumberProperty("open_calls", inspection.calls().size())
-                    .writeEndObject();
+            Cause.of(inspection.calls(), checkout.phase() == Checkout.Phase.HELD ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
+                    .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), json);
         }
     }
 

@@ -1,6 +1,8 @@
 package pay.tessaly.server.gateway;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,6 +15,7 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class Driver {
@@ -94,8 +97,13 @@ public final class Driver {
         open.values().forEach(resolution -> action.accept(resolution.call()));
     }
 
-    public Optional<CallProgress> progress(OperationRef ref) {
-        return Optional.ofNullable(open.get(ref)).map(Resolution::progress);
+    /** One for each of the saga's open calls. */
+    public List<CallProgress> progress(Saga saga) {
+        List<CallProgress> calls = new ArrayList<>();
+        saga.forEachOpenCall(call -> Optional.ofNullable(open.get(call.ref()))
+                .map(Resolution::progress)
+                .ifPresent(calls::add));
+        return calls;
     }
 
     /** Ends an open call's pause, if it is in one. */

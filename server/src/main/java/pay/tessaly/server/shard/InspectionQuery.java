@@ -17,6 +17,8 @@ public sealed interface InspectionQuery extends Encodable {
 
     record Stuck(long forMs, int limit) implements InspectionQuery {}
 
+    record StuckTransfers(long forMs, int limit) implements InspectionQuery {}
+
     record Recent(int limit) implements InspectionQuery {}
 
     int limit();
@@ -26,6 +28,8 @@ public sealed interface InspectionQuery extends Encodable {
         switch (this) {
             case One(String id, boolean redrive) -> out.number(0).text(id).flag(redrive);
             case Stuck(long forMs, int limit) -> out.number(1).number(forMs).number(limit);
+            case StuckTransfers(long forMs, int limit) ->
+                out.number(3).number(forMs).number(limit);
             case Recent(int limit) -> out.number(2).number(limit);
         }
     }
@@ -36,6 +40,7 @@ public sealed interface InspectionQuery extends Encodable {
             case 0 -> new One(in.text(), in.flag());
             case 1 -> new Stuck(in.number(), in.count());
             case 2 -> new Recent(in.count());
+            case 3 -> new StuckTransfers(in.number(), in.count());
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

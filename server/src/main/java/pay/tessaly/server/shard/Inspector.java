@@ -3,7 +3,6 @@ package pay.tessaly.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,6 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
-import pay.tessaly.server.gateway.CallProgress;
 import pay.tessaly.server.gateway.Driver;
 
 /** Tells operators what a checkout shard's leader is working on. It stores nothing. */
@@ -45,6 +43,9 @@ public final class Inspector {
         return switch (query) {
             case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
             case InspectionQuery.Stuck(long forMs, int limit) -> stuck(wallMs - forMs, limit);
+            case InspectionQuery.StuckTransfers asked ->
+                OpenTransfer.answer(
+                        asked, orchestrator.openRefunds().stream().map(each -> OpenTransfer.of(each, driver)), wallMs);
             case InspectionQuery.Recent(int limit) -> list(finished.size(), finished.stream(), limit);
         };
     }
@@ -92,8 +93,6 @@ public final class Inspector {
     }
 
     private Inspection inspect(Checkout checkout) {
-        List<CallProgress> calls = new ArrayList<>();
-        checkout.forEachOpenCall(call -> driver.progress(call.ref()).ifPresent(calls::add));
-        return new Inspection(checkout, calls);
+        return new Inspection(checkout, driver.progress(checkout));
     }
 }

@@ -68,6 +68,11 @@ final class LedgerTenure extends BookTenure {
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(site.archive(), position, limit);
+            case Query.Inspect(InspectionQuery.StuckTransfers asked) ->
+                OpenTransfer.answer(
+                        asked,
+                        ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, driver)),
+                        site.lane().loop().wallMs());
             case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _ -> Verdict.NOT_FOUND;
         };
     }

@@ -10,6 +10,13 @@ calls:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
     answers: {200: InspectedCheckouts}
+  GET /v1/stuck-transfers:
+    operationId: listStuckTransfers
+    summary: The refunds and payouts that have waited longest, and for what
+    parameters:
+      - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
+    answers: {200: StuckTransfers}
   GET /v1/recent-checkouts:
     operationId: listRecentCheckouts
     summary: The checkouts that changed last
@@ -107,6 +114,24 @@ schemas:
       total: {$ref: Count}
       silent_shards: {type: integer, description: "Shards that didn't answer, whose checkouts are missing here."}
       checkouts: {type: array, items: {$ref: InspectedCheckout}}
+  StuckTransfer:
+    type: object
+    required: [type, id, currency, amount, waiting]
+    properties:
+      type: {type: string, enum: [refund, payout]}
+      id: {$ref: Id}
+      checkout: {$ref: Id}
+      seller: {$ref: Id}
+      currency: {type: string}
+      amount: {$ref: Total}
+      waiting: {$ref: Waiting}
+  StuckTransfers:
+    type: object
+    required: [total, silent_shards, transfers]
+    properties:
+      total: {$ref: Count}
+      silent_shards: {type: integer, description: "Shards that didn't answer, whose refunds or payouts are missing here."}
+      transfers: {type: array, items: {$ref: StuckTransfer}}
   Session:
     type: object
     required: [key, scope, cluster, node, sandbox, minor_digits]

@@ -59,7 +59,14 @@ public final class Rejections implements Scenario {
         // A wrong key or a wrong address says nothing about any one request.
         reject(world.time().any(List.of(401, 404)), _ -> true);
         payOut("locked-out");
+        client.await("PUT", "/v1/checkouts/sale/refunds/stuck", "{\"seller\": \"a\", \"amount\": 1}");
         expectAfter(2 * SETTLE_MS, "/v1/sellers/a/payouts/locked-out", "status", "pending");
+        var stuck = client.get("/v1/stuck-transfers");
+        Violation.unless(
+                stuck.findValuesAsString("id").equals(List.of("locked-out", "stuck"))
+                        && stuck.findValuesAsString("cause").stream().allMatch(cause -> cause.startsWith("gateway_")),
+                "the stuck list is wrong: %s",
+                stuck);
         reject(status, _ -> false);
         expectAfter(SETTLE_MS, "/v1/sellers/a/payouts/locked-out", "status", "paid");
 
