@@ -43,6 +43,41 @@ The obvious version was wrong twice:
 
 A new payout id defeats any search. So payouts stay paused until reconciliation has caught up and no payout break is open.
 
+## Not answering wrongly
+
+Version 0.1.0 paid nothing twice after a restore, but its manual listed answers that could be wrong. They had one cause:
+the restored books were believed about a time that they hadn't seen. The options below were compared by argument.
+
+**A refund or payout that the books would fail** may have been made. The books can lack the sale that covered it, or its capture.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for its break | The first fix. One that is pending or held up at the gateway has no break yet, and refunds weren't covered |
+| Save it as pending, and search | A 202 promises a reservation, which an uncovered payout can't have |
+| Search before every request | The books can change between the search and the commit, and covered ones don't need it |
+| **A command that saves no failure; then a search; then the usual command** | Chosen. It stores nothing new |
+
+An empty search proves nothing until the old cluster's last request can no longer run. No node knows when that cluster
+stopped, only that it was before its own start, so each waits 34 s from then.
+
+**Why a checkout was undone.** A declined capture can be seen at the gateway, but may be the void's effect and not its
+cause, and a cancel looks just like a timeout. So each void and reversal now carries the reason in its metadata. The
+price is that a void which 0.1.0 left open is replayed with another body and gets a 422, after which a search finds it.
+
+**A manual checkout** has no open call, so nothing looked it up, and a cancel could void one whose goods had gone. A
+cancel now starts a search for its captures.
+
+**An id with another amount.** A payout run that is made again pays the present balance under the old id. The search found
+the old payout, and the books took the new amount as paid. Skipping such sellers in the run would have changed how stored
+commands replay, so the search compares amounts, and the payout is declined.
+
+**Credentials.** A backup can't know what was revoked after it, and there is no second store to ask. Revoking every key
+would force new secrets on all services in the middle of an outage, so keys are suspended and reinstated by name. The
+callback secret is dropped too, which costs only polls.
+
+Each of these but the last is in the `early-resend` suite, and fails at seed 1 when taken out (`scripts/plant-bugs.sh
+fail-unasked fail-while-held-up fail-unsearched reason-forgotten cancel-while-held adopt-any-amount`). `BackupIT` has the credentials.
+
 ## Evidence
 
 The `restore` suite takes backups under every fault of the simulation, restores one, lets the keys expire, and sends

@@ -72,15 +72,15 @@ which fails at seed 1 with either fix taken out (`scripts/plant-bugs.sh outwait-
 2. **Checkouts ended more than 60 s after the heal.** Every key counted as about to expire, so each stored 500 was
    outwaited for over 30 s, and the old cluster had left some twice in a row. A key can't be older than both its intent
    and the backup, so that is now its age. With a backup older than the keys, the wait remains.
-3. **Not fixed: the reason of a checkout that was undone after the backup becomes `canceled`.** The gateway doesn't know
-   why it was asked for a void. The manual now says so, and the check accepts that reason for such checkouts alone.
+3. **The reason of a checkout that was undone after the backup became `canceled`.** Version 0.1.0 said so in its manual, and
+   the check excused it. [Voids now carry the reason](backup.md#not-answering-wrongly), and the excuse is gone.
 4. **A payout that was sent again read `failed` though it was paid,** if the balance didn't cover it a second time after
    `recover` had charged it. That was 16 of 22 in run 4. It now gets 409 `already_paid`, which names the break and saves
    nothing. Ending it `paid` would be kinder, but needs a reservation that the balance doesn't cover, against promise 5,
    or the break's charge taken back first, which isn't always enough. Neither was built. To keep the stored formats, the
    break is found in a map in memory, filled when a payout would first fail. That reads all of the shard's breaks in one
-   turn of its lane, which wasn't timed with many. A payout that has no break yet, as one still pending at the gateway, can
-   still read `failed`. The check no longer excuses any payout's final status, and accepts the 409 only if the gateway
+   turn of its lane, which wasn't timed with many. A payout that has no break yet, as one still pending at the gateway, could
+   still read `failed` in 0.1.0, and now gets 503. The check no longer excuses any payout's final status, and accepts the 409 only if the gateway
    paid and the break is the right one. Two runs of `restore` at seed 101 broke nothing. In the second, made to count them,
    14 of 16 forgotten payouts got the 409 and 2 ended `paid`.
 5. **The simulated gateway's clock could start behind**, by 26 ms or more in run 8, where 69 authorizations seemed to
@@ -106,4 +106,4 @@ unpushed commits on top of the one named.
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
-150 ms is left out. Each scenario prints how many were: about 1% in run 7. A pass with many left out proves less.
+150 ms is left out. Each scenario prints how many were: about 1% in run 7. A scenario that leaves out over 5% now fails, as run 9 would have.

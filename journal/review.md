@@ -13,19 +13,20 @@ A model that wrote none of the code read it against what it depends on. A test c
 | Netty's `connect` never blocks. | It looks a name up on the loop, so a slow name server would stall every shard of a lane, and the StatefulSet uses names. | Fixed. The look-up has its own thread. Dialling by name is tested; a slow name server isn't |
 
 We chose not to pin the gateways' addresses themselves. A gateway's host can be renamed, and nodes can reach it through
-different proxies, so that would need an override, which would then be the unsafe option.
+different proxies, so that would need an override, which would then be the unsafe option. After 0.1.0 a new address was
+made to [prove itself](unknown-outcomes.md), and a request that is always rejected to end.
+
+`--accept-data-loss` had no memory, so in a unit file it accepted later losses too. Naming a loss by the survivor's log
+position would take one name for each shard, and a list of used names is wiped with the disk. So each run of a node draws
+a name, logs it with a halt, and honours it only at its next start. A shard that is lost between that line and the
+restart is accepted with the rest.
 
 ## Not fixed
 
-- A new address in an old place of `--gateway` is taken on trust, also when the list has one. Pointing a node at a
-  different gateway can move money again. Comparing the first rows of the feeds would show it.
-- Nodes may be given different values of `--gateway-key-ttl`, and nothing can check one against the gateway.
-- `--accept-data-loss` that is left in a unit file accepts later losses too. It should name the one loss that it accepts.
-- A 400, 404 or 422 from the gateway is retried for ever, with a warning and an alert. It is safe, but a request that a
-  real gateway always refuses would keep its saga open.
+- Nothing can check `--gateway-key-ttl` against the gateway itself, or notice another gateway at the founder's own address.
 - The safe window counts a key's life from when its operation was made, but the gateway counts from the key's first
   use. With keys of about a minute or less, a gateway that takes over a second between the two uses up the slack.
-- The limits of a restore in `docs/operating.md` rest on the operator: revoked keys are live again, pending payouts must
+- The limits of a restore in `docs/operating.md` rest on the operator: pending payouts must
   end before `recover`, and the old nodes must stay off.
 - `DataFolderTest` rebuilds the indexes, so it doesn't cover RocksDB's files or a backup's manifest.
 

@@ -20,6 +20,18 @@ hours there are no searches at all. The time of day is used once, with an hour o
 and finds nothing proves the key dead, but only if no held-up copy can outlive the stored error. Inside the first window
 none can. Outside it, we wait 32 s after our last send before the search counts.
 
+**A 400, 404 or 422** was at first retried for ever. Failing the call at once would be wrong: the answer is about one copy,
+and an earlier one may be held up, as the planted `give-up-unproved` shows at seed 1 of `rejections`. So the call stops
+being sent, its last copy is outwaited, and an empty search declines it. It first has to be rejected for 10 s, so that a
+gateway's brief mistake fails no payments; with the 34 s and two pauses that stays within the minute. A wrong address or
+key fails the search too, and so never declines anything.
+
+**Which gateway is this?** A key is safe only at the gateway that knows it. Pinning the address would need an override for
+a rename, and the override would be the hole. The first row of the settlement feed never changes and belongs to one
+account, so the cluster records it and a new address must show it. The founder's own address isn't checked, since a
+simulator that is restarted there has a new feed. For the key lifetime we chose the shortest that any node has had over
+refusing a node that differs: that is always safe, and lets it be lowered one node at a time.
+
 **A trap.** A deposed leader passes the answers that it still gets to its successor, which saves replays at a handover.
 That is safe for a decision, which stays true. It isn't for "this key is dead": the successor may have used the key again
 by then. So that proof dies with the tenure.
