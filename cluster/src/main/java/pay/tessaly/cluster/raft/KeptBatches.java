@@ -12,7 +12,7 @@ import pay.tessaly.cluster.store.LogPosition;
  */
 final class KeptBatches {
     /** Every replica keeps this fraction of the most, so that as a new leader it can serve a peer that is a little behind. */
-    private static final int LEAST_SHARE = 32;
+    private static final int LEAST_SHARE = 64;
 
     private static final int OVERHEAD_BYTES = 64;
 

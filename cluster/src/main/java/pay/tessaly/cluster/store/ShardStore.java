@@ -12,7 +12,10 @@ import pay.tessaly.cluster.host.Loop;
 
 /** One replica's data. It is used on the replica's loop, and does its disk work elsewhere. */
 public final class ShardStore {
-    /** A checkpoint is due after this many log segments, and up to as many again so that shards take turns. */
+    /**
+     * A checkpoint is due after this many log segments, and up to as many again so that shards take turns. Several at
+     * once would hold up the log's syncs.
+     */
     private static final int CHECKPOINT_SEGMENTS = 7;
 
     private static final int SCRUB_BYTES = 256 << 10;
@@ -30,7 +33,7 @@ public final class ShardStore {
     private long walPosition;
     private long checkpointedEnd;
     private long scrubbedUpTo = HistoryFile.START;
-    private int segmentsAllowed;
+    private double segmentsAllowed;
     private int imageBytes;
     private boolean saving;
 
@@ -126,7 +129,7 @@ public final class ShardStore {
         saving = false;
         walPosition = position;
         checkpointedEnd = historyEnd;
-        segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextInt(CHECKPOINT_SEGMENTS);
+        segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
     }
 
     /** Checks one more stretch of the history, since damage to records that nobody reads would go unseen. */

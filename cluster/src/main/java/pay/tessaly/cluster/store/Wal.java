@@ -4,12 +4,12 @@ import static pay.tessaly.cluster.store.Segments.offsetOf;
 import static pay.tessaly.cluster.store.Segments.segmentOf;
 import static pay.tessaly.cluster.store.Segments.startOf;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Disk;
 
@@ -27,7 +27,7 @@ final class Wal {
     private final Map<Integer, Long> neededFrom = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<Run> unwritten = new ArrayList<>();
-    private @Nullable Encoder spare;
+    private final ArrayDeque<Encoder> spares = new ArrayDeque<>();
     private long lastRecordEnd;
     private long end;
     private boolean writing;
@@ -56,8 +56,8 @@ final class Wal {
             end = startOf(segmentOf(end) + 1);
         }
         if (offsetOf(end) == 0 || unwritten.isEmpty()) {
-            unwritten.add(new Run(end, spare == null ? new Encoder() : spare.clear()));
-            spare = null;
+            unwritten.add(
+                    new Run(end, spares.isEmpty() ? new Encoder() : spares.pop().clear()));
         }
         Run run = unwritten.getLast();
         if (offsetOf(end) == 0) {
@@ -93,8 +93,10 @@ final class Wal {
         return end;
     }
 
-    long segmentsSince(long position) {
-        return segmentOf(end()) - segmentOf(position);
+    /** How much has been written since a position, in segments. One that was cut short counts as full. */
+    double segmentsSince(long position) {
+        long now = end();
+        return segmentOf(now) - segmentOf(position) + (offsetOf(now) - offsetOf(position)) / (double) segmentBytes;
     }
 
     /** Keeps a shard's records from this position on. */
@@ -127,7 +129,7 @@ final class Wal {
         List<Waiter> done = new ArrayList<>();
         synchronized (this) {
             durable = upTo;
-            spare = runs.getFirst().bytes;
+            spares.push(runs.getFirst().bytes);
             waiters.removeIf(waiter -> waiter.position <= upTo && done.add(waiter));
             writing = !unwritten.isEmpty();
             if (writing) {

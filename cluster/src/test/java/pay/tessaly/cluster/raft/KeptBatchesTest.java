@@ -9,7 +9,7 @@ class KeptBatchesTest {
     /** With its overhead, an entry counts as 1 KiB. */
     private static final int BATCH_BYTES = 960;
 
-    private final KeptBatches kept = new KeptBatches(320 << 10);
+    private final KeptBatches kept = new KeptBatches(640 << 10);
     private long index;
 
     private void apply(int entries, long unneededUpTo) {
@@ -29,6 +29,6 @@ class KeptBatchesTest {
         apply(300, 5);
         assertThat(kept.lastReleased().index()).isEqualTo(5);
         apply(700, 5);
-        assertThat(kept.lastReleased().index()).isEqualTo(680);
+        assertThat(kept.lastReleased().index()).isEqualTo(360);
     }
 }
