@@ -119,12 +119,7 @@ final class NodeOptions {
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
 
-    final int loops = loopsFor(Runtime.getRuntime().availableProcessors());
-
-    /** From four cores on, one is left for the log's thread and the compiler, which would otherwise hold up a lane. */
-    private static int loopsFor(int cores) {
-        return Math.min(MAX_DEFAULT_LOOPS, cores < 4 ? cores : cores - 1);
-    }
+    final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
 
     ServerConfig config() {
         require(Valid.isId(name), "--name must be 1 to 64 characters of A-Za-z0-9_.-");
