@@ -3,6 +3,7 @@ package pay.tessaly.server;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class Server {
     private final Map<Integer, GatewayDesk> desks = new ConcurrentHashMap<>();
     private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
     private final Receiver.Factory receivers;
+    private final Executor feedSorter;
     private final NodeMeters meters;
     private final Node node;
     private final @Nullable GatewayWatch watch;
@@ -63,6 +65,7 @@ public final class Server {
         this.config = config;
         this.endpoints = endpoints;
         this.receivers = receivers;
+        feedSorter = host.workers().get();
         meters = new NodeMeters(host);
         node = new Node(
                 config.node(),
@@ -99,6 +102,7 @@ public final class Server {
                         archive,
                         new Reconciliation(shard.id(), archive, books),
                         settlements,
+                        feedSorter,
                         meters.of(lane)),
                 new EventAnnex(lane, shard, archive, config.seal(), receivers));
     }

@@ -3,6 +3,7 @@ package pay.tessaly.server.gateway;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.StringArrayHandler;
+import java.io.ByteArrayInputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
                 "/v1/settlements?after=" + afterSeq + "&limit=" + limit, Headers.of("authorization", "Bearer " + key));
         endpoint.send(request, TIMEOUT_MS, response -> {
             if (response.status() == 200) {
-                then.accept(new Rows(response.bodyText(), afterSeq));
+                then.accept(new Rows(response.body(), afterSeq));
             } else {
                 failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
             }
@@ -42,8 +43,10 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
         private long seq;
         private boolean started;
 
-        Rows(String csv, long afterSeq) {
-            records = CsvReader.builder().build(StringArrayHandler.of(), csv).iterator();
+        Rows(byte[] csv, long afterSeq) {
+            records = CsvReader.builder()
+                    .build(StringArrayHandler.of(), new ByteArrayInputStream(csv))
+                    .iterator();
             seq = afterSeq;
         }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,9 +39,6 @@ final class FeedReader {
     private static final int MAX_PAGES_AHEAD = 64;
     private static final int MAX_SLICE_BYTES = 512 << 10;
 
-    /** Parsed in one turn of the lane, which takes about a millisecond. */
-    private static final int ROWS_PER_TURN = 2000;
-
     private static final long POLL_MS = 1000;
     private static final long MAX_PAUSE_MS = 8000;
     private static final long IDENTIFY_MS = 5000;
@@ -66,6 +64,7 @@ final class FeedReader {
 
     private final Lane lane;
     private final Settlements settlements;
+    private final Executor sorter;
     private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
     private @Nullable String feed;
     private long identifiedMs;
@@ -74,7 +73,8 @@ final class FeedReader {
     private int failures;
     private String problem = "";
 
-    FeedReader(Lane lane, Settlements settlements) {
+    FeedReader(Lane lane, Settlements settlements, Executor sorter) {
+        this.sorter = sorter;
         this.lane = lane;
         this.settlements = settlements;
     }
@@ -151,67 +151,53 @@ final class FeedReader {
             settlements.read(
                     page.lastSeq,
                     (int) (page.fullSeq - page.lastSeq),
-                    rows -> new Sorting(page, nowMs, rows).run(),
+                    rows -> sortOffLane(page, nowMs, rows),
                     why -> page.dueMs = onFailure(why));
         }
     }
 
-    /** Sorts one answer's rows by shard, over several turns of the lane. */
-    private final class Sorting implements Runnable {
-        private final Page page;
-        private final long askedMs;
-        private final Iterator<Settlements.Row> rows;
-        private final Map<Integer, Encoder> byShard = new HashMap<>();
-        private final Encoder scratch = new Encoder();
-        private long lastSeq;
+    /** One lane would otherwise parse the whole cluster's feed, and hold up every checkout that passes through it. */
+    private void sortOffLane(Page page, long askedMs, Iterator<Settlements.Row> rows) {
+        Placement placement = lane.view().placement();
+        long afterSeq = page.lastSeq;
+        sorter.execute(() -> parse(why -> lane.loop().execute(() -> page.dueMs = onFailure(why)), () -> {
+            Chunk chunk = sort(rows, afterSeq, page.fullSeq, placement);
+            lane.loop().execute(() -> add(chunk, page, askedMs));
+        }));
+    }
 
-        Sorting(Page page, long askedMs, Iterator<Settlements.Row> rows) {
-            this.page = page;
-            this.askedMs = askedMs;
-            this.rows = rows;
-            lastSeq = page.lastSeq;
+    private static Chunk sort(Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, Placement placement) {
+        References references = new References(placement.clusterName());
+        Map<Integer, Encoder> byShard = new HashMap<>();
+        Encoder scratch = new Encoder();
+        long lastSeq = afterSeq;
+        while (lastSeq < upToSeq && rows.hasNext()) {
+            Settlements.Row row = rows.next();
+            OperationRef ref = references.parse(row.reference());
+            Shard shard = ref == null
+                    ? placement.owner(Kinds.CHECKOUT, row.movement().id())
+                    : placement.owner(Kinds.of(ref), ref.owner());
+            WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+            lastSeq = row.seq();
         }
+        return new Chunk(lastSeq, byShard);
+    }
 
-        @Override
-        public void run() {
-            parse(why -> page.dueMs = onFailure(why), this::sortSome);
+    /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
+    private void add(Chunk chunk, Page page, long askedMs) {
+        if (chunk.lastSeq == page.fullSeq) {
+            pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
+        } else if (chunk.lastSeq % PAGE_ROWS == 0) {
+            pagesAhead = Math.max(1, pagesAhead - 1);
         }
-
-        private void sortSome() {
-            Placement placement = lane.view().placement();
-            References references = new References(placement.clusterName());
-            for (int left = ROWS_PER_TURN; lastSeq < page.fullSeq && rows.hasNext(); left--) {
-                if (left == 0) {
-                    lane.loop().schedule(1, this);
-                    return;
-                }
-                Settlements.Row row = rows.next();
-                OperationRef ref = references.parse(row.reference());
-                Shard shard = ref == null
-                        ? placement.owner(Kinds.CHECKOUT, row.movement().id())
-                        : placement.owner(Kinds.of(ref), ref.owner());
-                WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
-                lastSeq = row.seq();
-            }
-            finish();
+        if (chunk.lastSeq > page.lastSeq) {
+            page.chunks.add(chunk);
         }
-
-        /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
-        private void finish() {
-            if (lastSeq == page.fullSeq) {
-                pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
-            } else if (lastSeq % PAGE_ROWS == 0) {
-                pagesAhead = Math.max(1, pagesAhead - 1);
-            }
-            if (lastSeq > page.lastSeq) {
-                page.chunks.add(new Chunk(lastSeq, byShard));
-            }
-            page.lastSeq = lastSeq;
-            page.read = true;
-            page.askedMs = askedMs;
-            page.dueMs = askedMs + POLL_MS;
-            onSuccess();
-        }
+        page.lastSeq = chunk.lastSeq;
+        page.read = true;
+        page.askedMs = askedMs;
+        page.dueMs = askedMs + POLL_MS;
+        onSuccess();
     }
 
     private static void parse(Consumer<String> failed, Runnable parsing) {

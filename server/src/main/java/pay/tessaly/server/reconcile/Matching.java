@@ -57,7 +57,7 @@ final class Matching {
 
     private static final int MAX_WAITING_ROWS = 200_000;
     private static final int MAX_FINDINGS = 1000;
-    private static final int RECORDS_PER_TURN = 1500;
+    private static final int RECORDS_PER_TURN = 400;
     private static final int STRAGGLERS_PER_TURN = 2000;
 
     /** Where the archive ended at some time. */

@@ -1,6 +1,7 @@
 package pay.tessaly.server.reconcile;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -19,9 +20,16 @@ import pay.tessaly.server.metrics.Meters;
  * Reconciliation on one replica of a shard.
  *
  * @param feeds one for each gateway
+ * @param sorter parses their pages, off the lane
  */
 public record ReconcileAnnex(
-        Lane lane, Shard shard, Archive archive, Reconciliation state, List<Settlements> feeds, Meters meters)
+        Lane lane,
+        Shard shard,
+        Archive archive,
+        Reconciliation state,
+        List<Settlements> feeds,
+        Executor sorter,
+        Meters meters)
         implements Annex {
     public static Encodable addressed(ReconcileCommand command) {
         return Annex.addressed(RECONCILIATION, command);

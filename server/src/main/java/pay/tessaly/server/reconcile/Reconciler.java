@@ -144,7 +144,7 @@ final class Reconciler implements Annex.Duty {
                                 ? readers.computeIfAbsent(
                                                 gateway,
                                                 _ -> new FeedReader(
-                                                        lane, annex.feeds().get(gateway)))
+                                                        lane, annex.feeds().get(gateway), annex.sorter()))
                                         .slice(shard, afterSeq)
                                 : new FeedSlice(
                                         "",
