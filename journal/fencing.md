@@ -23,8 +23,8 @@ call after another was elected in a later term.
 | Ending the tenure before a hand-over | 8 |
 | Timing the lease from the sending, not the answer | 374 |
 | The margin: a lease of 1,000 ms | 993 |
-| The wait after a start | none in 2,500 |
-| Not standing within a lease that one has renewed | none in 2,500 |
+| The wait after a start | none in 2,500; 1 of the scripted `close-calls` |
+| Not standing within a lease that one has renewed | none in 2,500; 1 of `close-calls` |
 
 **On real processes.** `FailingNodeIT` freezes an owner with 210 open calls while its retries fall due, lets the others
 finish them, turns the gateway's key check off, and wakes it. On a busy, shared machine:

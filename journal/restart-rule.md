@@ -24,11 +24,11 @@ Since every start is treated as an old disk, recovery may also drop everything a
 | The floor | 21 | MicroRaft threw |
 | Lowering the floor | 176 | no leader 60 s after the heal |
 | Counting the vote as spent | 1,854 | MicroRaft threw |
-| Taking the peers' term | none in 2,500 | |
-| The nonce | none in 2,500 | |
+| Taking the peers' term | none in 2,500; 10 of `close-calls` | one term had two leaders |
+| The nonce | none in 2,500; 5 of `close-calls` | a saved checkout read as 404 |
 
-The last two guard against a vote or a report that is held up across a wipe. We keep them on the argument alone, and
-`RestartRuleTest` pins them.
+The last two guard against a vote or a report that is held up across a wipe. Random faults never lined that up, so
+`close-calls` scripts it.
 
 **What failed.** The first version never lowered the floor while a peer was damaged, in case that peer had taken a
 committed entry with it. But an *uncommitted* entry can be on one disk only. If two replicas take it as their floor and

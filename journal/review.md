@@ -1,5 +1,7 @@
 # Review before the first release
 
+[The second review](#the-second-review) follows it.
+
 A model that wrote none of the code read it against what it depends on. A test counts below only if it was run.
 
 ## Faults
@@ -95,3 +97,69 @@ These are 8593845 to 1edaef9, judged by reading. The check is as strict as befor
 | A refund is sent again once its checkout is final | Sound: a client can't expect to refund a checkout that isn't complete. Payouts now go among the checkouts, which is harder than the manual's order. A refund that races its resent checkout is no longer tried |
 | Resends are paced at 200 a second, not with a 4 ms sleep | Up to a fifth slower on an idle machine, and faster on a busy one. No check changed |
 | Evidence is saved before judging; `isCapture` is simpler | No effect on a verdict |
+
+# The second review
+
+A model that wrote none of 258d462 read it against the libraries' source: RocksDB's main branch at 11.9 (we use 11.8.1),
+Netty's transport at 4.2.21, its TLS and HTTP/2 code at 4.2.7, and MicroRaft 0.9.
+
+## Faults
+
+Each has a test that failed before its fix, apart from the last, which was measured.
+
+| Wrong assumption | What happened | Kept by |
+| --- | --- | --- |
+| A failed dial closes its channel. | With no file descriptor left, Netty gives a stand-in that never closes. That lane never dialled the peer again. | `NoSocketsLeftTest` |
+| A dial's listener runs on its loop. | In the same case it runs on Netty's global thread, and so did the callbacks of the waiting gateway calls, in a race with their lane. | `NoSocketsLeftTest` |
+| RocksDB calls all damage `Corruption`. | A missing manifest is an I/O error, so the node stopped at every start. A crash while a damaged index is being deleted can leave that. | `RocksIndexTest` |
+| RocksDB's cache bounds its memory. | Filters and table indexes were outside it. See [the indexes' memory](index-memory.md). | `RocksIndexTest` |
+
+## Read and found right
+
+- **RocksDB.** `keyMayExist` says *no* on any error, which would hide a key. But it reads no file, and a filter that can't
+  be read says *maybe*. `multiGet` reports damage as a missing key, so it must never replace `get`. We ingest no files.
+  The simulation now fails a run that reads a closed index or file; none of 3,000 seeds did.
+- **Netty.** Every buffer is released by a Netty handler or handed to a channel. Registering a channel again clears its handlers'
+  cached loop. Clients check the certificate's name by default, which now has a test. Padding counts towards the HTTP/2
+  window, a reset frees what its stream held, and waiting requests have their own limit.
+- **MicroRaft's snapshots.** A request without a chunk can never complete an installation, so the library never replaces
+  a log behind our back. It commits up to a snapshot only if index and term match. We answer with our applied index, which
+  would be wrong towards a stale leader with another entry there. But that entry lost to a later term, which this slot's term has reached.
+
+## The hand-over of a log in a planned move
+
+We found no way for it to lose an acknowledged write while a shard has one damaged replica at most.
+
+- The old host stops before it writes its testament, which includes entries that it hasn't synced.
+- It saves the placement before it retires, so a crash can't bring it back. An old disk can, but then it needs a report
+  from the peer that already knows the new epoch. An old disk on that peer as well is beyond the guarantees.
+- The heir drops entries only if they conflict with one that is committed. It takes the term as one in which it has voted, and waits out a lease.
+- The ticket is only in memory, so an heir that restarts can't inherit twice. It falls back on the restart rule.
+
+It had no direct test, and 1,200 seeds of `moves` didn't notice an heir that drops the testament's entries. `TestamentTest`
+now has each case. The order of fence and testament still rests on this argument alone.
+
+## The last changes to fault tests before 258d462
+
+| Change | Verdict |
+| --- | --- |
+| 45d9eec: the black-box check accepts 409 `already_paid` | Stricter on the whole, since no payout's final status is excused any more, and the 409 needs a payment at the gateway and that payment's break. But it excused any verb, so also a read of that payout. Now it excuses only a PUT. Nothing checks that the 409 saved nothing |
+| 3d9f723: `FailingNodeIT` counts for longer | Stricter, with the same limit |
+| dd44c63, 3d9f723: the `console` suite | Stricter: a shorter wait, a missing field no longer reads as 0, and every shard must answer. The overview is read up to 2 s later if a shard is silent at first |
+| cbfeffc, e3aa016: the fence's workload | Harder: 900 captures in place of 300 checkouts. The least that the frozen node must own rose from 50 calls to 120 |
+| 260092f: timers may run late after a freeze | Wider. Half of the lanes keep the old order |
+| `Restores` and `BackupIT` | The same conditions. They now read every page of breaks |
+| e17a4d8, 8bb0a02, 2a7d4f1 | Moved or formatted, with the same assertions and patience |
+| 8593845 to 1edaef9 | Judged above. The excuse for `canceled` has since been removed; the load still has no floor |
+
+## Four planted bugs that random faults missed
+
+Each needs a particular letter to be held across a wipe, a restart or a hand-over. More seeds were the wrong tool, so
+`close-calls` scripts the letters between real nodes, and checks for the harm itself. All four rules turned out to be needed.
+The real code passed 2,000 seeds. Its first version polled up to 50 ms late, held the wrong vote, and caught one bug in 1 seed of 80 or none.
+
+## Power cuts on real processes
+
+[The guarantees](../docs/guarantees.md#how-it-is-tested) have the method and the runs. A build with no sync at all fails, but
+only by halting: it loses even the record that its replicas were ever whole. That doesn't show that the audit would see a small loss. So a second
+build syncs one write in a hundred, recovers from every cut, and was caught with 8,866 broken reads and missing payments.

@@ -34,7 +34,7 @@ Any change to the code changes what a seed does, so a seed is no regression test
 | 8 | A hole in the write-ahead log could splice two Raft logs. | reading | f654ae6 | `WalTest` |
 | 9 | A wiped replica forgot that it lacked data if it restarted while catching up. | reading | f654ae6 | `RestartRuleTest` |
 | 10 | After `--accept-data-loss`, an outbox that was ahead of its ledger waited for ever. | reading | 80cf87b | `LedgerTest` |
-| 11 | A follower could stand for election within a lease that it had just renewed. | reading | 80cf87b | nothing: no seed has shown it |
+| 11 | A follower could stand for election within a lease that it had just renewed. | reading | 80cf87b | `close-calls` |
 | 12 | The gateway's rate limit stuck if the steady clock was negative. | a search after bug 5 | 80cf87b | nothing |
 
 No seed lost an acknowledged write or moved money twice for one request.
