@@ -141,10 +141,11 @@ refusals() {
 }
 
 interrupted() {
+  set +e
   echo "interrupted at: $(tail -n 1 "$folder/load.log" | tr -s ' ')"
   echo "events: $(<"$folder/events.txt")"
   refusals
-  grep -hE "ERROR|Exception|Error" "$folder"/{n[0-9]*,gateway,load}.log | head -n 2 | cut -c -200
+  grep -hE "ERROR|OutOfMemory" "$folder"/{n[0-9]*,gateway,load}.log | head -n 2 | cut -c -200
   exit 124
 }
 trap interrupted TERM INT

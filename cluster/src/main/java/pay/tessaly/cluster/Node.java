@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +23,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.Replicas;
 import pay.tessaly.cluster.route.Letter;
@@ -45,7 +45,7 @@ public final class Node {
     private final View view = new View();
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
-    private final AtomicBoolean leaving = new AtomicBoolean();
+    private final Departure departure = new Departure();
     private final Storage storage;
     private final Membership membership;
     private final Survey survey;
@@ -71,14 +71,14 @@ public final class Node {
             });
             lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
         }
-        membership = new Membership(lanes.getFirst(), config, host, leaving::get, this::place);
+        membership = new Membership(lanes.getFirst(), config, host, departure::hasBegun, this::place);
         survey = new Survey(lanes.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
                 : services.create(lane, shard, archive);
         shared = new Replicas.Shared(
-                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), leaving);
+                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure);
         lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
     }
 
@@ -201,7 +201,7 @@ public final class Node {
                     ? "the cluster is being founded"
                     : "this node has joined no cluster yet; a new one needs init";
         }
-        if (shared.leaving().get()) {
+        if (departure.hasBegun()) {
             return "the node is shutting down";
         }
         Member listed = view.placement().member(self.name());
@@ -241,8 +241,13 @@ public final class Node {
 
     /** Starts handing every shard that this node leads to a peer. Returns whether it leads none any more. */
     public boolean leave() {
-        shared.leaving().set(true);
+        departure.begin();
         return view.replicas().values().stream().noneMatch(ReplicaStatus::leading);
+    }
+
+    /** Whether, since the last call, a busy shard has been kept here so that its successor gets one at a time. */
+    public boolean hasPacedLeaving() {
+        return departure.takeHeldBack();
     }
 
     /** Null if this node has no loaded replica of the shard. The replica's lane must not run meanwhile. */

@@ -158,8 +158,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static void leave(Node node) {
         LOG.info("handing over this node's shards before it stops");
-        for (int step = 0; step < MAX_LEAVE_STEPS && !node.leave(); step++) {
+        int stuckSteps = 0;
+        while (stuckSteps < MAX_LEAVE_STEPS && !node.leave()) {
             LockSupport.parkNanos(LEAVE_STEP_NS);
+            stuckSteps += node.hasPacedLeaving() ? 0 : 1;
         }
         LockSupport.parkNanos(LINGER_NS);
         // The C++ runtime's exit handlers would free RocksDB under the threads that still use it.

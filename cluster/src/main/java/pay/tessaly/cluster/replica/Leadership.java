@@ -163,8 +163,9 @@ final class Leadership implements Leader {
         }
     }
 
+    /** One that is winding down counts as idle, so that it takes no second turn. */
     boolean isBusy() {
-        return busy;
+        return busy && afterRound == null;
     }
 
     void tick() {

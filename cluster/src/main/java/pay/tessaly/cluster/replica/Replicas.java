@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +33,7 @@ public final class Replicas {
             Storage storage,
             Service.Factory services,
             Semaphore imports,
-            AtomicBoolean leaving) {}
+            Departure departure) {}
 
     private final Lane lane;
     private final Shared shared;

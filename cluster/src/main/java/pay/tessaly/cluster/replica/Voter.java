@@ -34,6 +34,8 @@ final class Voter implements Consensus.Owner {
     private static final int RAFT = 0;
     private static final int PROBE = 1;
     private static final int REPORT = 2;
+    /** From the preferred leader, which mustn't be handed the shard back. */
+    private static final int LEAVING = 3;
 
     /** A returning node gets its shards back one by one within this time, so that it warms up under part of the load. */
     private static final long HAND_BACK_SPREAD_MS = 6000;
@@ -134,23 +136,34 @@ final class Voter implements Consensus.Owner {
         if (leadership != null && consensus != null) {
             leadership.tick();
             considerHandingOver(leadership, consensus);
+        } else if (shared.departure().hasBegun() && slot == shard().preferred()) {
+            shard().peers(slot).forEach(peer -> send(peer, LEAVING, _ -> {}));
         }
     }
 
     private void considerHandingOver(Leadership current, Consensus group) {
-        boolean leaving = shared.leaving().get();
+        boolean leaving = shared.departure().hasBegun();
         int successor = succession().stream()
                 .filter(other -> other != slot && group.isCurrent(other) && (leaving || other == shard().preferred()))
                 .findFirst()
                 .orElse(Shard.NO_SLOT);
         if (successor == Shard.NO_SLOT) {
             postponeHandBack();
-        } else if (leaving || (lane.loop().nowMs() >= handBackAtMs && (!current.isBusy() || hasItsTurn()))) {
+        } else if (leaving ? mayLeave(current) : mayHandBack(current)) {
             current.windDown(() -> {
                 endLeadership(successor);
                 group.handOver(successor);
             });
         }
+    }
+
+    private boolean mayLeave(Leadership current) {
+        return !current.isBusy()
+                || shared.departure().letsBusyLeaderGo(lane.loop().nowMs());
+    }
+
+    private boolean mayHandBack(Leadership current) {
+        return lane.loop().nowMs() >= handBackAtMs && (!current.isBusy() || hasItsTurn());
     }
 
     private boolean hasItsTurn() {
@@ -214,6 +227,7 @@ final class Voter implements Consensus.Owner {
                 long nonce = letter.number();
                 log.whenDurable(() -> send(from, REPORT, rule.report(nonce)));
             }
+            case LEAVING -> postponeHandBack();
             case REPORT -> onReport(from, RestartRule.Report.read(letter));
             default -> throw MalformedException.unknown("letter", type);
         }

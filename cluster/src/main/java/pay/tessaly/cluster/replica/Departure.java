@@ -1,0 +1,47 @@
+package pay.tessaly.cluster.replica;
+
+/**
+ * Whether a node is shutting down, and which of its leaders may go now. Busy ones go one at a time, since in a rolling
+ * restart the peer that takes them has only just started. Any thread may use it.
+ */
+public final class Departure {
+    static final long GAP_MS = 2500;
+    /** Service managers commonly kill a process 30 s after they asked it to stop. */
+    static final long MAX_PACED_MS = 18_000;
+
+    private volatile boolean begun;
+    private boolean pacing;
+    private boolean heldBack;
+    private long nextMs;
+    private long lastMs;
+
+    public void begin() {
+        begun = true;
+    }
+
+    public boolean hasBegun() {
+        return begun;
+    }
+
+    /** A busy leader that is told yes must hand over. */
+    synchronized boolean letsBusyLeaderGo(long nowMs) {
+        if (!pacing) {
+            pacing = true;
+            nextMs = nowMs;
+            lastMs = nowMs + MAX_PACED_MS;
+        }
+        if (nowMs < nextMs) {
+            heldBack = true;
+            return false;
+        }
+        nextMs = Math.min(nowMs + GAP_MS, lastMs);
+        return true;
+    }
+
+    /** Whether a leader was told to wait since the last call. */
+    public synchronized boolean takeHeldBack() {
+        boolean was = heldBack;
+        heldBack = false;
+        return was;
+    }
+}
