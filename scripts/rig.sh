@@ -133,10 +133,12 @@ note_cpu() {
 refusals() {
   tr -d , <"$folder/load.log" | awk -v from="$WARM_S" -v window="$WINDOW_S" '$3 == "offered" && $1 > from {
       at = int(($1 - from - 1) / window); offered[at] += $4; refused[at] += $8; errors += $10
+      recent += $6 - accepted[NR % 5]; accepted[NR % 5] = $6
+      if (recent > best) best = recent
     } END {
       printf "refusals per 100 offered:"
       for (each = 0; each <= at; each++) printf " %.0f", 100 * refused[each] / (offered[each] + 1)
-      print "; unanswered:", errors + 0
+      printf "; %d unanswered; best five seconds accepted %d/s\n", errors, best / 5
     }'
 }
 
