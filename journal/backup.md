@@ -67,6 +67,9 @@ price is that a void which 0.1.0 left open is replayed with another body and get
 **A manual checkout** has no open call, so nothing looked it up, and a cancel could void one whose goods had gone. A
 cancel now starts a search for its captures.
 
+**An old callback** could settle a resent capture before the search for its void, and so complete an undone checkout.
+Until the recovery is finished, a callback settles nothing. Chargebacks and returns are still taken.
+
 **An id with another amount.** A payout run that is made again pays the present balance under the old id. The search found
 the old payout, and the books took the new amount as paid. Skipping such sellers in the run would have changed how stored
 commands replay, so the search compares amounts, and the payout is declined.

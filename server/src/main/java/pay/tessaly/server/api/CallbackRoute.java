@@ -8,6 +8,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.access.CallbackSecrets;
+import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.gateway.GatewayOperation;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Sighting;
@@ -38,6 +39,9 @@ public record CallbackRoute(CallbackSecrets secrets) {
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),
                     ReconcileAnnex.addressed(new ReconcileCommand.TakeBack(parse(operation::movement), ref)),
                     _ -> exchange.respond(TAKEN));
+        } else if (Restored.searchesFirst(exchange.placement())) {
+            // It may be the old cluster's, and would settle a call before the searches that must come first.
+            exchange.respond(TAKEN);
         } else if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
             exchange.write(
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),

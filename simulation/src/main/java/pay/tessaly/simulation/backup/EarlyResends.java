@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gateway.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
@@ -72,6 +74,7 @@ public final class EarlyResends implements Scenario {
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
         expect(client.await("PUT", REFUND + "2", PART.replace("400", "700")), "reason", "exceeds_captured");
 
+        retryAnOldCallbackWhileSearchesFail();
         for (String reason : REASONS) {
             expect(submitToBeUndone(reason, "?wait=9"), "reason", reason);
         }
@@ -84,6 +87,17 @@ public final class EarlyResends implements Scenario {
         client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200"));
         world.time().passMs(RESEND_MS);
         expect(client.await("GET", RUN_PAYOUT, ""), "reason", "declined");
+    }
+
+    private void retryAnOldCallbackWhileSearchesFail() {
+        Response down = new Response(502, Headers.NONE, new byte[0]);
+        world.gateway().intercept(request -> request.target().contains(":v:") ? down : null);
+        submitToBeUndone("canceled", "?wait=1");
+        String cluster = client.get("/v1/session").path("cluster").asString();
+        world.gateway().callBack("""
+                {"operation": {"id": "op_old", "type": "capture", "status": "succeeded", "reference": "%s:c:canceled:c:1"}}""".formatted(cluster));
+        world.time().passMs(1000);
+        world.gateway().intercept(_ -> null);
     }
 
     private void undo(String reason) {

@@ -21,6 +21,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.server.gateway.HttpGateway;
+import pay.tessaly.server.gateway.WebhookSecret;
 
 /** The simulated gateway's rules, on simulated time and wires. */
 public final class CardGateway implements Surroundings {
@@ -66,6 +67,16 @@ public final class CardGateway implements Surroundings {
     /** From now on, a request that this has an answer for never reaches the gateway's rules. */
     public void intercept(Function<Request, @Nullable Response> answers) {
         interceptor = answers;
+    }
+
+    /** Posts a signed callback, as the gateway does when it retries an old one. */
+    public void callBack(String json) {
+        byte[] body = json.getBytes(UTF_8);
+        String timestamp = Long.toString(nowUs() / 1_000_000);
+        String signature = new WebhookSecret(WEBHOOK_SECRET).sign("retry", timestamp, body);
+        Headers headers =
+                Headers.of("webhook-id", "retry", "webhook-timestamp", timestamp, "webhook-signature", signature);
+        post(URI.create("http://cluster"), new Request("POST", "/v1/gateway/events", headers, body), 5000, _ -> {});
     }
 
     /** Tells the listener of each call at the moment that a node starts it. */
