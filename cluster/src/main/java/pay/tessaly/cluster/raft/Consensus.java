@@ -85,6 +85,7 @@ public final class Consensus {
     private int lastLeader = Shard.NO_SLOT;
     private long leaderSeenMs;
     private boolean hadLeader;
+    private boolean isTakingAnswer;
     private long appendedMs;
     private long followedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
@@ -238,7 +239,9 @@ public final class Consensus {
             acknowledged[from] = response.getLastLogIndex();
             heardMs[from] = loop.nowMs();
         }
+        isTakingAnswer = true;
         node.handle(response);
+        isTakingAnswer = false;
     }
 
     /** The library takes the request as a heartbeat, and commits up to it if the log matches. The answer is ours. */
@@ -293,6 +296,7 @@ public final class Consensus {
                                 kept.lastReleased(),
                                 request.getQuerySequenceNumber(),
                                 request.getFlowControlSequenceNumber()));
+            case AppendEntriesRequest request when onlyTellsOfCommit(request) -> {}
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
             case InstallSnapshotResponse _ -> {}
             case PreVoteRequest _ when !isMyTurn() -> {}
@@ -306,6 +310,14 @@ public final class Consensus {
             // This also covers a wiped follower, whose old match index the library never lowers.
             owner.fellBehind(to);
         }
+    }
+
+    /**
+     * The next append or heartbeat tells of it as well. A follower then writes the next entry before it applies the last,
+     * and a round takes half as many messages.
+     */
+    private boolean onlyTellsOfCommit(AppendEntriesRequest request) {
+        return isTakingAnswer && request.getLogEntries().isEmpty() && request.getFlowControlSequenceNumber() == 0;
     }
 
     private boolean needsReleased(AppendEntriesRequest request) {
