@@ -200,7 +200,7 @@ public final class Checkout implements Saga {
     private void post(EntryKind kind, int leg, Step step, Context context) {
         Order.Leg sold = order.legs().get(leg);
         unposted++;
-        context.post(new Entry(kind, sold.seller(), order.currency(), sold.split(), id, "", step.operation()));
+        context.post(new Entry(kind, sold.seller(), order.currency(), sold.split(), id, "", step.operation()), this);
     }
 
     @Override

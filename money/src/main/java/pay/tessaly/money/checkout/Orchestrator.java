@@ -45,7 +45,7 @@ public final class Orchestrator implements Book {
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
-                outbox.acknowledge(ledgerShard, upTo, entry -> posted(entry, context));
+                outbox.acknowledge(ledgerShard, upTo, owed -> posted(owed, context));
                 yield Verdict.OK;
             }
             case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
@@ -95,16 +95,24 @@ public final class Orchestrator implements Book {
         return Verdict.OK;
     }
 
-    private void posted(Entry entry, Context context) {
+    /** One that waits for the ledger is never packed, so there is one object for it, and its count needs no saving. */
+    private void posted(Checkout checkout, Context context) {
+        if (checkout.posted(context)) {
+            checkouts.changed(checkout, context.effects());
+        }
+    }
+
+    private void posted(Outbox.Owed owed, Context context) {
+        if (owed.waiting() != null) {
+            posted(owed.waiting(), context);
+            return;
+        }
+        Entry entry = owed.entry();
         if (entry.kind() == EntryKind.CHARGEBACK || entry.kind().isAboutBreak()) {
             return;
         }
         if (entry.transfer().isEmpty()) {
-            Checkout checkout = requireNonNull(checkouts.findOpen(entry.checkout()));
-            // One that waits for the ledger is never packed, so its count needs no saving.
-            if (checkout.posted(context)) {
-                checkouts.changed(checkout, context.effects());
-            }
+            posted(requireNonNull(checkouts.findOpen(entry.checkout())), context);
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted()) {
@@ -190,7 +198,7 @@ public final class Orchestrator implements Book {
 
     /** Queues a chargeback's or a break's entry, which no saga waits for. */
     public void post(Entry entry) {
-        outbox.add(entry);
+        outbox.add(entry, null);
     }
 
     public Outbox outbox() {

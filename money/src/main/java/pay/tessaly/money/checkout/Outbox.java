@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -19,8 +20,11 @@ import pay.tessaly.money.ledger.LedgerCommand;
  * the step that causes it. Each ledger shard has its own queue, numbered from 1.
  */
 public final class Outbox implements Encodable {
+    /** @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up */
+    record Owed(Entry entry, @Nullable Checkout waiting) {}
+
     private static final class Backlog {
-        final ArrayDeque<Entry> entries = new ArrayDeque<>();
+        final ArrayDeque<Owed> entries = new ArrayDeque<>();
         long acknowledged;
     }
 
@@ -32,14 +36,14 @@ public final class Outbox implements Encodable {
     }
 
     /** Returns the ledger shard that the entry goes to. */
-    int add(Entry entry) {
+    int add(Entry entry, @Nullable Checkout waiting) {
         int ledgerShard = HashRange.of(entry.seller(), queues.size());
-        queues.get(ledgerShard).entries.add(entry);
+        queues.get(ledgerShard).entries.add(new Owed(entry, waiting));
         size++;
         return ledgerShard;
     }
 
-    void acknowledge(int ledgerShard, long upTo, Consumer<Entry> posted) {
+    void acknowledge(int ledgerShard, long upTo, Consumer<Owed> posted) {
         for (Backlog queue = queues.get(ledgerShard); queue.acknowledged < upTo; queue.acknowledged++) {
             size--;
             posted.accept(queue.entries.remove());
@@ -52,17 +56,18 @@ public final class Outbox implements Encodable {
         long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
         List<Entry> batch = new ArrayList<>();
         long number = queue.acknowledged;
-        for (Iterator<Entry> each = queue.entries.iterator(); each.hasNext() && batch.size() < maxEntries; number++) {
-            Entry entry = each.next();
+        for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < maxEntries; number++) {
+            Owed owed = each.next();
             if (number >= from) {
-                batch.add(entry);
+                batch.add(owed.entry);
             }
         }
         return new LedgerCommand.Post(source, postedUpTo, from, batch);
     }
 
     public boolean holds(Predicate<Entry> which) {
-        return queues.stream().anyMatch(queue -> queue.entries.stream().anyMatch(which));
+        return queues.stream()
+                .anyMatch(queue -> queue.entries.stream().map(Owed::entry).anyMatch(which));
     }
 
     public long acknowledged(int ledgerShard) {
@@ -79,13 +84,13 @@ public final class Outbox implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        queues.forEach(queue -> out.number(queue.acknowledged).list(queue.entries, Entry::write));
+        queues.forEach(queue -> out.number(queue.acknowledged).list(queue.entries, (owed, to) -> owed.entry.write(to)));
     }
 
     void load(Decoder in) {
         for (Backlog queue : queues) {
             queue.acknowledged = in.number();
-            in.list(Entry::read).forEach(this::add);
+            in.list(Entry::read).forEach(entry -> add(entry, null));
         }
     }
 }

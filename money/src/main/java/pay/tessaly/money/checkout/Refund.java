@@ -97,7 +97,7 @@ public final class Refund implements Saga {
 
     private void post(EntryKind kind, String operation, Context context) {
         unposted++;
-        context.post(new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation));
+        context.post(new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation), null);
     }
 
     @Override

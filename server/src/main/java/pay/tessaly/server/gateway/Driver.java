@@ -86,8 +86,7 @@ public final class Driver {
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
         Resolution resolution = open.remove(ref);
-        // One that is over is a success that its group held back.
-        if (resolution != null && !resolution.isOver()) {
+        if (resolution != null) {
             stopGathering(resolution);
             resolution.end(true);
         }
@@ -115,6 +114,8 @@ public final class Driver {
     void report(Resolution resolution, Outcome outcome) {
         CaptureGroup group = resolution.group;
         if (group != null && group.isGathering() && outcome.result() == Outcome.Result.SUCCEEDED) {
+            // Let go at once, or the collector would copy it while its siblings take their time.
+            open.remove(resolution.call().ref());
             resolution.end(true);
             if (group.add(outcome)) {
                 group.release(this::commit);
