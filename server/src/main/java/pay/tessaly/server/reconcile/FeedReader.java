@@ -37,6 +37,13 @@ final class FeedReader {
     private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
+
+    /**
+     * Shards that are far apart, as after a failover, would otherwise ask for more pages than the gateway can answer in
+     * time or this cache can hold, and then ask for them again.
+     */
+    static final int MAX_PAGES_IN_FLIGHT = 12;
+
     private static final int MAX_SLICE_BYTES = 512 << 10;
 
     private static final long POLL_MS = 1000;
@@ -70,6 +77,7 @@ final class FeedReader {
     private long identifiedMs;
     private long identifyDueMs = Long.MIN_VALUE;
     private int pagesAhead = 1;
+    private int pagesInFlight;
     private int failures;
     private String problem = "";
 
@@ -100,7 +108,7 @@ final class FeedReader {
             }
             seq = Math.max(seq, page.lastSeq);
         } while (seq == page.fullSeq && rows.size() < MAX_SLICE_BYTES);
-        for (int ahead = 0; ahead < pagesAhead; ahead++) {
+        for (int ahead = 0; ahead < pagesAhead && pagesInFlight < MAX_PAGES_IN_FLIGHT; ahead++) {
             fill(page(seq / PAGE_ROWS + ahead), nowMs);
         }
         boolean atEnd = page.read && page.lastSeq < page.fullSeq;
@@ -148,11 +156,12 @@ final class FeedReader {
     private void fill(Page page, long nowMs) {
         if (page.lastSeq < page.fullSeq && nowMs >= page.dueMs) {
             page.dueMs = Long.MAX_VALUE;
+            pagesInFlight++;
             settlements.read(
                     page.lastSeq,
                     (int) (page.fullSeq - page.lastSeq),
                     rows -> sortOffLane(page, nowMs, rows),
-                    why -> page.dueMs = onFailure(why));
+                    why -> fail(page, why));
         }
     }
 
@@ -160,7 +169,7 @@ final class FeedReader {
     private void sortOffLane(Page page, long askedMs, Iterator<Settlements.Row> rows) {
         Placement placement = lane.view().placement();
         long afterSeq = page.lastSeq;
-        sorter.execute(() -> parse(why -> lane.loop().execute(() -> page.dueMs = onFailure(why)), () -> {
+        sorter.execute(() -> parse(why -> lane.loop().execute(() -> fail(page, why)), () -> {
             Chunk chunk = sort(rows, afterSeq, page.fullSeq, placement);
             lane.loop().execute(() -> add(chunk, page, askedMs));
         }));
@@ -185,6 +194,7 @@ final class FeedReader {
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
     private void add(Chunk chunk, Page page, long askedMs) {
+        pagesInFlight--;
         if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
         } else if (chunk.lastSeq % PAGE_ROWS == 0) {
@@ -198,6 +208,11 @@ final class FeedReader {
         page.askedMs = askedMs;
         page.dueMs = askedMs + POLL_MS;
         onSuccess();
+    }
+
+    private void fail(Page page, String why) {
+        pagesInFlight--;
+        page.dueMs = onFailure(why);
     }
 
     private static void parse(Consumer<String> failed, Runnable parsing) {
