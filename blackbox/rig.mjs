@@ -21,7 +21,7 @@ export class Rig {
   webhookPort = PORTS.webhook;
   env = {
     ...process.env,
-    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:TieredStopAtLevel=1",
+    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1",
     TPAY_KEY: "",
     TPAY_ADMIN_KEY: secret(),
     TPAY_CLUSTER_SECRET: secret(),

@@ -28,8 +28,27 @@ refusal, each answer adds a whole call a second.
 the best rate lately seen. We first thought of a fixed cap, but one large enough for the sale's ramp is twenty minutes of
 a small shop's work.
 
-**The nodes' own overload** is seen as the age of a shard's oldest uncommitted write. That one signal covers CPU, disk and
-slow followers.
+## The nodes' own overload
 
-Only a request that would start a saga is refused. A duplicate of an accepted checkout gets its answer, since a 429 there
-would tell the client that a payment under way was never saved.
+The first rule was the age of a shard's oldest uncommitted write: past 150 ms, its leader refuses new sagas. One signal
+covers CPU, disk and slow followers, and a leader can still answer a repeat of an accepted checkout. We thought that was
+enough. **`spike.json` showed that it wasn't**: three times the rate, and the retries of all who were refused, made the
+cluster do almost nothing, and it stayed so for half a minute after the spike had ended.
+
+| `spike.json`, 12 cores, *busy*, one run each | Base | Accepted a second during the spike | Submit p99 | Afterwards |
+| --- | --- | --- | --- | --- |
+| The leader refuses (45d9eec) | 22,000 | 48,800, falling to 4,200 | 7.8 s | not seen |
+| The same, with the log's memory bounded | 22,000 | 59,000 at best, falling to 1,100 | 9.5 s | still failing 25 s later |
+| **The node that is asked refuses too** (`Door`) | 20,000 | 23,000 to 65,000; 39,400 completed | 0.74 s | p99 31 ms after 11 s |
+
+Our first guess at the cause was the heap, since MicroRaft keeps entries by count and overload makes them large. That was
+a real fault ([speed](speed.md)), but the second row shows that it wasn't this one. A refusal at the leader comes after
+parsing, routing and an index look-up, and waits in the same queues as the work. Once those queues passed a second,
+routers sent each call again, and clients timed out and sent theirs again.
+
+The door limits how many writes may wait for each shard, not their rate. A rate would have to be learned, and two thirds of
+a checkout's cost come a second after it is let in, so any rule that steps a rate up and down overshoots. We didn't
+build that. With a fixed number waiting, the intake falls as soon as saving slows. The number is for each shard, so a dead
+leader can't use up the room of the others, and it applies only after a slow write, so that a burst at an idle cluster isn't refused.
+
+The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own request.

@@ -201,6 +201,12 @@ public final class LocalCluster implements Closeable {
             environment.put("TPAY_JAVA_OPTS", javaOptions.replace("{name}", name));
         }
         CpuSet allCpus = spec.nodeCpus();
+        if (allCpus == null) {
+            // Nodes that share a machine's CPUs share its memory too, so they take it only as they need it.
+            String given =
+                    environment.getOrDefault("TPAY_JAVA_OPTS", System.getenv().getOrDefault("TPAY_JAVA_OPTS", ""));
+            environment.put("TPAY_JAVA_OPTS", "-XX:-AlwaysPreTouch " + given);
+        }
         CpuSet cpus = allCpus == null ? null : allCpus.share(index, spec.shape().nodes());
         return new LocalNode(child(name, arguments, environment, cpus), url(ports.http(index)), data);
     }
