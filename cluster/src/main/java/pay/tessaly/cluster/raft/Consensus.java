@@ -80,8 +80,7 @@ public final class Consensus {
     private final KeptBatches kept;
     private final RaftNode node;
     private final long startedMs;
-    private final long[] acknowledged = new long[Shard.SLOTS];
-    private final long[] heardMs = new long[Shard.SLOTS];
+    private final Followers followers;
     private int lastLeader = Shard.NO_SLOT;
     private long leaderSeenMs;
     private boolean hadLeader;
@@ -101,6 +100,7 @@ public final class Consensus {
         followedMs = startedMs;
         leaderSeenMs = startedMs + LEASE_MS;
         tasks = new Tasks(loop);
+        followers = new Followers(slot);
         kept = new KeptBatches(log.segmentBytes());
         LogAdapter store = new LogAdapter(log);
         Callbacks callbacks = new Callbacks();
@@ -164,9 +164,7 @@ public final class Consensus {
 
     /** For a leader: whether this follower is alive and has nearly the whole log. */
     public boolean isCurrent(int follower) {
-        return loop.nowMs() - heardMs[follower] < LEASE_MS / 2
-                && acknowledged[follower] > 0
-                && acknowledged[follower] + MAX_LAG_ENTRIES >= log.last().index();
+        return followers.isAt(follower, log.last().index() - MAX_LAG_ENTRIES, loop.nowMs());
     }
 
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
@@ -195,6 +193,7 @@ public final class Consensus {
 
     public void receive(int from, Decoder in) {
         RaftMessage message = Messages.read(Slot.ALL.get(from), in);
+        followers.spoke(from, loop.nowMs());
         if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
                 && message.getTerm() >= log.term()) {
             followedMs = loop.nowMs();
@@ -236,8 +235,7 @@ public final class Consensus {
 
     private void onAppended(int from, AppendEntriesSuccessResponse response) {
         if (response.getTerm() == log.term()) {
-            acknowledged[from] = response.getLastLogIndex();
-            heardMs[from] = loop.nowMs();
+            followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
         }
         isTakingAnswer = true;
         node.handle(response);
@@ -270,6 +268,7 @@ public final class Consensus {
         if (leader() != Shard.NO_SLOT) {
             lastLeader = leader();
             appendedMs = loop.nowMs();
+            followers.startListening(loop.nowMs());
         }
         // A candidate that can't win raises the term again and again. That mustn't put off the turns of those that can.
         if (hadLeader) {
@@ -330,10 +329,7 @@ public final class Consensus {
         Invariant.check(
                 item.position().index() == index && item.batch() == payload.bytes(),
                 "the library's log is the stored one");
-        long unneededUpTo = isLeader()
-                ? Math.min(acknowledged[(slot + 1) % Shard.SLOTS], acknowledged[(slot + 2) % Shard.SLOTS])
-                : index;
-        kept.applied(item.position(), payload, unneededUpTo);
+        kept.applied(item.position(), payload, isLeader() ? followers.unneededUpTo(loop.nowMs()) : index);
         owner.apply(item);
     }
 
