@@ -22,6 +22,7 @@ pairs of failures stop a shard. The price is that a dead node's leaders go to on
 **Shard counts.** I expected one shard a core to gain only a quarter from 3 nodes to 6, since half the cores would then
 lead no checkout shard, and meant to double the default. That guess was wrong: one a core gained 1.8 times (27,100 to
 48,800), and two a core 1.9 times (27,400 to 50,800), three runs each on an otherwise idle machine. The default stays.
+These came from `scripts/peak.sh 3:6 2 0 24-31 5500 7000`.
 Growth beyond twice the first size wasn't measured.
 
 **Spreading the word.** Changes travel as differences, each node asks one neighbour for each version, and a node sends at

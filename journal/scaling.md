@@ -57,3 +57,71 @@ machine twice before timing single reads. With the fix (`732c01b`) the first pla
 Then 300 checkouts a second ran for 50 s (`43d326f`), with a zone of ten killed for 10 s. The audit was clean, and each
 node held about 210 sockets: one to and one from every other. Only 48% to 80% were accepted in each window, also before
 the kill. The 16 CPUs were full and the generator itself lagged 1.6 s, so this says nothing about capacity or failover time.
+
+# Again, audited, on a machine that ran nothing else
+
+One run each of `scripts/drill.sh`. Cases marked + ran beside another drill, on other CPUs but the same disk. "Refusals"
+are per 100 offered in the worst five seconds, and count retries too.
+
+## Cold JVMs were the cause, more than copies
+
+CPU by thread showed the optimizing compiler taking 47% of a one-core node, 25 s into a sale. So the old curve measured
+warm-up, and the old "70% load" was an overload before any node joined (`16e8cca`+: 66% accepted in the first window).
+Four clusters of 3 one-core nodes, side by side, were taken to 5,400 a second in 5 s (`874949c`):
+
+| JVM options | Refusals in successive 10 s | Compiler's share | Lane's share |
+| --- | --- | --- | --- |
+| Default | 141, 96, 11, 0, 0, 3, 1, 0 | 30% | 51% |
+| Inline level 6, small code 1000, hot size 120 (chosen, `5e7612f`) | 49, 4, 0, 0, 0, 0, 1, 0 | 10% | 62% |
+| Level 4, 500, 50, fewer loop passes | 14, 2, 0, 0, 2, 3, 0, 1 | 4% | 68% |
+| No optimizing compiler | 4, 8, 11, 1, 6, 17, 23, 7 | | 84% |
+
+Larger nodes keep the default. On four cores the options helped a rolling restart (added p99 150 ms against 1,369), but
+a steady 22,000 had 62 / 145 ms at p50 / p99 against 50 / 120 (`af03d8c`+).
+
+## Rolling restart: `CORES=4 RAMP_S=15 WARM_S=25 HOLD_S=28 TOOL_CPUS=12-31 ... restart 22000`
+
+| Version | Refusals | Accepted |
+| --- | --- | --- |
+| Leaders leave together, and return within 6 s (`874949c`) | 46 | audit not finished |
+| They return one at a time (`7f43aa5`) | 90 | audit not finished |
+| The same, but the operator waits for them (`SETTLE=1`) | 10 | 99.3% |
+| They also leave one at a time (`e2d9c41`) | 6 | 99.7% |
+
+**Wrong guess:** pacing the return alone made it worse. The next node's SIGTERM then gave the cold one all its leaders
+at once. Waiting works, but every operator and orchestrator would have to know, so the stopping node does the pacing.
+The last run's load ended 2 s after the third node was ready, before its leaders had returned.
+
+## Growing and shrinking
+
+| Run | Refusals | Accepted |
+| --- | --- | --- |
+| `CORES=4 RAMP_S=15 WARM_S=25 HOLD_S=22`, 15,400, before any fix (`16e8cca`) | | 99.8% |
+| One core, `RAMP_S=15 WARM_S=45 HOLD_S=28`, 5,400, unpaced (`874949c`+) | 7 | 99.8% |
+| The same, paced and with less inlining (`e2d9c41`+) | 5 | 99.9% |
+| 8,300, which is 70% of the new peak (`af03d8c`+) | 3 | audit cut off by the time limit |
+| The same, longer (`RAMP_S=25 WARM_S=35 HOLD_S=46`), beside five simulations | 13 | **98.7%**, 15 to 20 s after the new nodes started |
+
+So the old code met 99% too, once warm and on a quiet machine, and these small histories can't show what the limit on
+copying is worth. At 8,300 the worst windows come early in the growth. We suspect that a cold node takes a full share of
+clients as soon as it is ready, which nothing paces. The four one-core runs' loads ended 5 to 17 s before the shrinking did.
+
+## Failures
+
+- `failover` at 22,000 (`CORES=4 RAMP_S=15 WARM_S=25 HOLD_S=24`). At `16e8cca`+ the slowest writes took 1,478, 1,372 and 1,865 ms,
+  and 85% were accepted when the killed node returned. At `af03d8c`: 1,418, 1,239 and 1,181 ms, and 99.5%. Other speed work came between.
+- `no-directory` accepted 59% on cold nodes at 4,000 (`16e8cca`+), and 100% at 3,000 (`af03d8c`+). `no-ledger`, `two-down` and both
+  `zone` runs are from `16e8cca`, and all but the 100 nodes are +. `two-down` had a clean audit once the dead node was back, so the
+  earlier failure was only unavailability. It was still refusing half of its load when that ended, 15 s later.
+- 100 processes (`NODES=100 ZONES=10 NODE_CPUS=28 TOOL_CPUS=28-31`) accepted 99.8% of 1,000 a second with no change to the code, so the
+  48% above came from the shared CPUs. Each used 26% of a core for 10 checkouts a second, nearly all in its lane. We didn't profile that.
+
+## The ceiling
+
+The curve's 3, 6 (side by side) and 12 nodes are from `e2d9c41`, and its 24 from `af03d8c`. 24 nodes also held 45,000 for 20 s
+(`874949c`), with an added p99 of 3 s. At `16e8cca`, 55,000 from cold never finished. 6 nodes of 4 cores held 55,000
+(`7f43aa5`). 3 of 7 cores reached 76,600 on a ramp, unaudited (`e2d9c41`). At 70,000 each of them spent 0.9 cores collecting
+garbage in its 2 GB heap, and the tools took 9 cores. A larger heap is the next thing to try.
+
+**Unexplained:** three heavily overloaded runs (two restarts at 22,000 and that ramp) were still in the audit's last phase after 80
+to 110 s, where others took 15 to 50, and were stopped. Two more timed out at `16e8cca` without saying where. Their audits are unknown.
