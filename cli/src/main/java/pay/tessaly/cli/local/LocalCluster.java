@@ -27,7 +27,7 @@ import pay.tessaly.http.Trust;
 /** A simulated gateway and some nodes, each a process of its own that dies with this one. */
 public final class LocalCluster implements Closeable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration STOP_GRACE = Duration.ofSeconds(10);
+    private static final Duration STOP_GRACE = Duration.ofSeconds(30);
     private static final int SEED_NODES = 3;
 
     private final Spec spec;

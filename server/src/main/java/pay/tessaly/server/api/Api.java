@@ -14,18 +14,19 @@ public final class Api {
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;
-    private final Door door;
+    private final Queues queues;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
         this.routes = List.copyOf(routes);
-        door = new Door(node.lanes().size());
+        queues = new Queues(node.lanes().size());
     }
 
     public Handler on(Lane lane, Meters meters, boolean accessLog) {
         RequestLog log = new RequestLog(meters, accessLog);
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
+        Door door = new Door(queues, lane.loop().nowMs());
         Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
             Exchange exchange = new Exchange(lane, request, respond, log, door);

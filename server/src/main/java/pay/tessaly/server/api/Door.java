@@ -1,51 +1,47 @@
 package pay.tessaly.server.api;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-
 /**
- * Turns away the checkouts that the cluster has no time for, before their bodies are read. While saving is slow, a node
- * lets only so many wait for each shard. The slower they are saved, the fewer get in, so the intake settles at what the
- * cluster can do, however much is offered. All of a node's lanes share it.
+ * Turns away, on one lane, the checkouts that the cluster has no time for, before their bodies are read. It is open unless
+ * saving has lately been slow. Then a shard's queue must have room, and the intake may rise only gradually: most of a
+ * checkout's work comes a second after it is saved, so by the time that a surge is felt, too much has been let in.
  */
 final class Door {
-    /** What a lane gets through in about 150 ms. */
-    private static final int WAITING_PER_LANE = 500;
+    private static final double AVERAGE_OVER_MS = 3000;
+    private static final double MAX_RISE = 1.25;
 
-    private static final int MIN_WAITING_PER_SHARD = 32;
+    /** Any lane can do this much. */
+    private static final double MIN_PER_MS = 2;
 
-    /** A burst that is saved within this is no overload, whatever its size. */
-    private static final long SLOW_MS = 100;
+    /** What arrived during a pause of this length still gets in. */
+    private static final double BURST_MS = 300;
 
-    private static final long WARY_MS = 2000;
+    private final Queues queues;
+    private double averagePerMs;
+    private double tokens = MIN_PER_MS * BURST_MS;
+    private long updatedMs;
 
-    private final int lanes;
-    private final Map<Integer, AtomicInteger> waitingByShard = new ConcurrentHashMap<>();
-    private volatile long waryUntilMs = Long.MIN_VALUE;
+    Door(Queues queues, long nowMs) {
+        this.queues = queues;
+        updatedMs = nowMs;
+    }
 
-    Door(int lanes) {
-        this.lanes = lanes;
+    Queues queues() {
+        return queues;
     }
 
     /** @param shards how many there are of its kind */
-    boolean isShut(int shard, int shards, long nowMs) {
-        return nowMs < waryUntilMs
-                && waiting(shard).get() >= Math.max(MIN_WAITING_PER_SHARD, WAITING_PER_LANE * lanes / shards);
-    }
-
-    void entered(int shard) {
-        waiting(shard).incrementAndGet();
-    }
-
-    void left(int shard, long enteredMs, long nowMs) {
-        waiting(shard).decrementAndGet();
-        if (nowMs - enteredMs > SLOW_MS) {
-            waryUntilMs = nowMs + WARY_MS;
+    boolean admits(int shard, int shards, long nowMs) {
+        if (nowMs > updatedMs) {
+            averagePerMs *= Math.exp((updatedMs - nowMs) / AVERAGE_OVER_MS);
+            double allowedPerMs = Math.max(MIN_PER_MS, MAX_RISE * averagePerMs);
+            tokens = Math.min(allowedPerMs * BURST_MS, tokens + allowedPerMs * (nowMs - updatedMs));
+            updatedMs = nowMs;
         }
-    }
-
-    private AtomicInteger waiting(int shard) {
-        return waitingByShard.computeIfAbsent(shard, _ -> new AtomicInteger());
+        if (queues.wereSlowLately(nowMs) && (tokens < 1 || queues.isFull(shard, shards))) {
+            return false;
+        }
+        tokens = Math.max(0, tokens - 1);
+        averagePerMs += 1 / AVERAGE_OVER_MS;
+        return true;
     }
 }

@@ -113,9 +113,9 @@ public final class Exchange {
         return Fields.parse(request.body(), known);
     }
 
-    /** Refuses the request if too many writes wait for this shard. For new work, before any effort is spent on it. */
+    /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */
     void requireRoomAt(Shard shard) {
-        if (door.isShut(shard.id(), placement().shards(shard.kind()).size(), startedMs)) {
+        if (!door.admits(shard.id(), placement().shards(shard.kind()).size(), startedMs)) {
             throw Problem.atCapacity();
         }
     }
@@ -124,10 +124,10 @@ public final class Exchange {
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
         long sentMs = lane.loop().nowMs();
         lane.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
-            door.left(shard.id(), sentMs, lane.loop().nowMs());
+            door.queues().left(shard.id(), sentMs, lane.loop().nowMs());
             run(() -> then.accept(open(answer)));
         });
-        door.entered(shard.id());
+        door.queues().entered(shard.id());
     }
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */
