@@ -22,6 +22,7 @@ export class Rig {
   env = {
     ...process.env,
     TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1",
+    TPAY_LIB: process.env.TPAY_LIB ?? "",
     TPAY_KEY: "",
     TPAY_ADMIN_KEY: secret(),
     TPAY_CLUSTER_SECRET: secret(),
@@ -102,12 +103,15 @@ export class Rig {
     this.nodes.get(name)?.kill(signal);
   }
 
-  /** @param {string} name */
-  async kill(name) {
+  /** @param {string} name @param {NodeJS.Signals} signal */
+  async kill(name, signal = "SIGKILL") {
     const child = this.nodes.get(name);
     if (!child || !this.children.delete(child)) return;
-    this.signal(name, "SIGKILL");
+    const killAtExit = () => child.kill("SIGKILL");
+    process.once("exit", killAtExit);
+    this.signal(name, signal);
     await once(child, "exit");
+    process.off("exit", killAtExit);
   }
 
   /** Runs a command to its end, and throws unless it exits 0. @param {string[]} words */

@@ -1,4 +1,5 @@
-// Holds real clusters against the product's promises, from outside: node blackbox/run.mjs [--seed N] [--only SCENARIO]
+// Holds real clusters against the product's promises, from outside:
+//   node blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--upgrade-from FOLDER_OF_JARS]
 import { execFileSync, fork } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -13,11 +14,19 @@ import { now, sum } from "./tools.mjs";
 /** @import { Verdict } from "./types.js" */
 
 const HUNG_MS = 480_000;
-const { values } = parseArgs({ options: { seed: { type: "string" }, only: { type: "string", multiple: true } } });
+const { values } = parseArgs({
+  options: {
+    seed: { type: "string" },
+    only: { type: "string", multiple: true },
+    "at-once": { type: "string" },
+    "upgrade-from": { type: "string" },
+  },
+});
 const seed = values.seed ?? `${randomInt(1e9)}`;
 const names = values.only ?? Object.keys(SCENARIOS);
-if (!/^\d{1,15}$/.test(seed) || names.some((name) => !(name in SCENARIOS))) {
-  console.error(`--seed takes a whole number, and --only one of ${Object.keys(SCENARIOS).join(", ")}.`);
+const atOnce = values["at-once"] ?? `${names.length}`;
+if (!/^\d{1,15}$/.test(seed) || !/^[1-9]\d?$/.test(atOnce) || names.some((name) => !(name in SCENARIOS))) {
+  console.error(`--seed and --at-once take a whole number, and --only one of ${Object.keys(SCENARIOS).join(", ")}.`);
   process.exit(2);
 }
 execFileSync(TPAY, ["--version"], { stdio: "inherit" });
@@ -27,7 +36,8 @@ console.log(`Seed ${seed}. Logs are in ${folder}.`);
 
 /** @param {string} name @returns {Promise<Verdict[] | undefined>} */
 async function play(name) {
-  const child = fork(new URL("scenario.mjs", import.meta.url), [name, seed, `${folder}/${name}`], { timeout: HUNG_MS });
+  const words = [name, seed, `${folder}/${name}`, (name === "rolling" && values["upgrade-from"]) || ""];
+  const child = fork(new URL("scenario.mjs", import.meta.url), words, { timeout: HUNG_MS });
   /** @type {{summary: string, verdicts?: Verdict[]}} */
   let result = { summary: "DID NOT FINISH" };
   child.on("message", (message) => (result = /** @type {typeof result} */ (message)));
@@ -39,7 +49,13 @@ async function play(name) {
   return result.verdicts;
 }
 
-const results = await Promise.all(names.map(play));
+/** @type {(Verdict[] | undefined)[]} */
+const results = [];
+const unplayed = names.values();
+async function playInTurn() {
+  for (const name of unplayed) results.push(await play(name));
+}
+await Promise.all(Array.from({ length: Number(atOnce) }, playInTurn));
 let passed = results.every(Boolean);
 console.log("\n  CHECKED  BROKEN  SPOILED COPY  PROMISE");
 for (const { name } of PROMISES) {

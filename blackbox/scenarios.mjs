@@ -1,6 +1,6 @@
 // What is done to each cluster while the traffic runs and the gateway misbehaves.
 import { cpSync, rmSync } from "node:fs";
-import { isRefusal, now, sleep, until } from "./tools.mjs";
+import { isRefusal, now, request, sleep, until } from "./tools.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
 
@@ -60,6 +60,21 @@ async function crashes(stage) {
     await Promise.all(rig.names().map((name) => bounce(stage, name)));
     await rig.whole();
   });
+}
+
+/** With `--upgrade-from`, each node comes back on this build. @param {Stage} stage */
+async function rolling({ rig, dice, step }) {
+  const crashed = dice.pick(rig.names());
+  rig.env.TPAY_LIB = process.env.TPAY_LIB ?? "";
+  for (const name of rig.names()) {
+    await step("the nodes are restarted one at a time, one of them by a kill", async () => {
+      await rig.kill(name, name === crashed ? "SIGKILL" : "SIGTERM");
+      rig.start(name);
+      await rig.whole();
+      // Long enough for it to lead again, beside the nodes that have yet to be restarted.
+      await sleep(8000);
+    });
+  }
 }
 
 /** @param {Stage} stage */
@@ -187,8 +202,12 @@ async function finance(stage) {
 async function restore(stage) {
   const { rig, step, script, traffic } = stage;
   const backup = `${rig.folder}/backup`;
+  const [kept, leaked] = await Promise.all(
+    ["kept", "leaked"].map(async (name) => (await rig.api("POST", "/v1/keys", { name, scope: "read-only" })).key),
+  );
   const from = now();
   await step("a backup is taken under load", () => rig.tpay("backup", backup));
+  await rig.api("DELETE", "/v1/keys/leaked");
   await sleep(3000);
   await step("the cluster is lost, and restored from the backup", async () => {
     await Promise.all(rig.names().map((name) => rig.kill(name)));
@@ -203,6 +222,17 @@ async function restore(stage) {
     stage.follow();
     await rig.whole();
     await rig.api("PUT", "/v1/gateway/webhook-secret", { secret: rig.env.TPAY_WEBHOOK_SECRET });
+  });
+  await step("a restored key works only once it is reinstated", async () => {
+    /** @param {string} key @param {number} status */
+    const gets = async (key, status) => {
+      const replies = rig.names().map((name) => request("GET", `${rig.url(name)}/v1/trial-balance`, key));
+      return (await Promise.all(replies)).every((reply) => reply.status === status);
+    };
+    if (!(await gets(kept, 401))) throw new Error("a key wasn't suspended");
+    await rig.api("POST", "/v1/keys/kept/reinstate");
+    await until("the reinstated key works", 5, () => gets(kept, 200));
+    if (!(await gets(leaked, 401))) throw new Error("a key that was revoked after the backup works");
   });
   await step("payouts are refused until `tpay recover` has run", async () => {
     const [seller, body] = ["busy1", { currency: "USD", amount: 1 }];
@@ -226,4 +256,5 @@ export const SCENARIOS = {
   draining: { nodes: 4, play: draining },
   finance: { nodes: 3, play: finance },
   restore: { nodes: 3, play: restore },
+  rolling: { nodes: 3, play: rolling },
 };

@@ -14,6 +14,12 @@ const MAY_BECOME = {
   paid: ["returned"],
 };
 
+/** @type {Record<string, string>} */
+const TOO_LATE = { cancel: "already_completed", capture: "already_compensated" };
+
+/** @param {Call} call */
+const isAlreadyPaid = ({ status, answer }) => status === 409 && answer.code === "already_paid";
+
 /** @param {Body} body */
 const meaning = ({ shopper, currency, seller, amount, legs }) => ({
   ...(legs ? { shopper, currency } : { amount, ...(currency ? { currency } : { seller }) }),
@@ -87,6 +93,24 @@ export const CLIENT_PROMISES = [
     }),
   },
   {
+    name: "A payout that gets `already_paid` is neither saved nor booked",
+    check(facts, expect) {
+      for (const { path } of facts.calls.filter(isAlreadyPaid)) {
+        const since = facts.evidence.lost?.to ?? 0;
+        const puts = facts.callsOn(path).filter(({ verb, sent }) => verb === "put" && sent >= since);
+        // Another copy may have come when the balance covered it.
+        if (!puts.every((call) => isAlreadyPaid(call) || isRefusal(call))) continue;
+        expect(!facts.evidence.finals[path] && facts.entriesOf(path).length === 0, path, puts);
+      }
+    },
+    spoil: ({ calls, evidence }) => ({
+      finals: {
+        ...evidence.finals,
+        ...Object.fromEntries(calls.filter(isAlreadyPaid).map(({ path }) => [path, { status: "failed" }])),
+      },
+    }),
+  },
+  {
     name: "5 Answers have the documented codes, and refusals are retriable",
     check(facts, expect) {
       for (const call of facts.calls.filter(({ status }) => status > 0)) {
@@ -98,7 +122,8 @@ export const CLIENT_PROMISES = [
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
         else if (verb === "balance" || verb === "trial") expect(status === 200, call);
-        else expect(status === (isFinal(answer) ? 200 : 202) || (status === 409 && verb !== "put"), call);
+        else if (status === 409) expect(verb in TOO_LATE && answer.code === TOO_LATE[verb], call);
+        else expect(status === (isFinal(answer) ? 200 : 202), call);
       }
     },
     spoil: ({ evidence }) => ({ calls: tamper(evidence.calls, isOk, () => ({ status: 500 })) }),
