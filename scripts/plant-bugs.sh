@@ -46,7 +46,7 @@ plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 
 # The console.
-plant call-not-driven console gateway/Driver 'if (group.add(outcome)) {' 'open.remove(outcome.ref()); if (group.add(outcome)) {'
+plant call-not-driven console gateway/Driver 'gathered.add(outcome.ref());' ''
 
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'

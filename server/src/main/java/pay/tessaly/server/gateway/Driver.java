@@ -2,10 +2,12 @@ package pay.tessaly.server.gateway;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ public final class Driver {
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
     private final Map<OperationRef, Resolution> open = new HashMap<>();
+
+    /** Captures that have succeeded, and wait to be committed with their siblings. */
+    private final Set<OperationRef> gathered = new HashSet<>();
+
     private final Recovery recovery;
     private @Nullable CaptureGroup latestGroup;
     private boolean ended;
@@ -85,7 +91,7 @@ public final class Driver {
 
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
-        Resolution resolution = open.remove(ref);
+        Resolution resolution = gathered.remove(ref) ? null : open.remove(ref);
         if (resolution != null) {
             stopGathering(resolution);
             resolution.end(true);
@@ -99,9 +105,14 @@ public final class Driver {
     /** One for each of the saga's open calls. */
     public List<CallProgress> progress(Saga saga) {
         List<CallProgress> calls = new ArrayList<>();
-        saga.forEachOpenCall(call -> Optional.ofNullable(open.get(call.ref()))
-                .map(Resolution::progress)
-                .ifPresent(calls::add));
+        saga.forEachOpenCall(call -> {
+            Resolution resolution = open.get(call.ref());
+            if (resolution != null) {
+                calls.add(resolution.progress());
+            } else if (gathered.contains(call.ref())) {
+                calls.add(CallProgress.succeededAtOnce(call.ref()));
+            }
+        });
         return calls;
     }
 
@@ -115,7 +126,8 @@ public final class Driver {
         CaptureGroup group = resolution.group;
         if (group != null && group.isGathering() && outcome.result() == Outcome.Result.SUCCEEDED) {
             // Let go at once, or the collector would copy it while its siblings take their time.
-            open.remove(resolution.call().ref());
+            open.remove(outcome.ref());
+            gathered.add(outcome.ref());
             resolution.end(true);
             if (group.add(outcome)) {
                 group.release(this::commit);
@@ -149,6 +161,7 @@ public final class Driver {
             resolution.end(false);
         });
         open.clear();
+        gathered.clear();
     }
 
     GatewayDesk desk() {
