@@ -5,10 +5,10 @@ from the promises and the manual, without reading the simulation's checks or the
 source for the form of its record, and the product's for flags and field names.
 
 ```sh
-node blackbox/run.mjs [--seed N] [--only SCENARIO]     # Linux, Node.js 20 and `ss`
+node blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--upgrade-from FOLDER_OF_JARS]   # Linux, Node.js 20 and `ss`
 ```
 
-Six clusters run side by side, each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
+Seven clusters run side by side (on 8 cores, give `--at-once 3`), each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
 timeouts, duplicates, racing refunds and payouts, and reads. Every attempt goes to a random node and is recorded. A tenth
 of the gateway's calls are dropped, held up or answered 500. The seed fixes the payments and the victims, not the timing.
 
@@ -20,6 +20,7 @@ of the gateway's calls are dropped, held up or answered 500. The seed fixes the 
 | `draining` | A drain, with such a kill and the leaver frozen. Then the leaver is removed and its data deleted |
 | `finance` | Two payout runs, each with a kill; 20 planted breaks, 100 chargebacks and 20 returned payouts |
 | `restore` | A backup under load, the loss of the cluster, `restore`, `recover`, and clients that send everything again |
+| `rolling` | Each node is restarted in turn, two by SIGTERM and one by a kill. With `--upgrade-from`, they start on that build and come back on this one |
 
 ## The promises
 
@@ -39,7 +40,9 @@ full run fails unless every one of them notices.
 | 4 Statuses | For any two answers that don't overlap in time: version, status and reason only move on |
 | 4 Balances | At least what was acknowledged or read before the read began; at most what was asked for before it ended |
 | 5 Refusals | Half of the clients walk away from a refusal. Their ids exist neither in the cluster nor at the gateway |
-| 5 Codes | Only documented statuses; `retriable` and `Retry-After`; 409 for a reused id; 200 exactly when final |
+| 5 Codes | Only documented statuses; `retriable` and `Retry-After`; 409 for a reused id, and each other 409 only for its own call; 200 exactly when final |
+| `already_paid` | The gateway paid it, the break is the right one, and the payout is neither saved nor in the journal |
+| Restored keys | Each gets 401 at every node until it is reinstated, and one that was revoked after the backup stays out |
 | 5 Payouts | In journal order no reservation leaves a debt, and none fails while its funds were surely there |
 | Cancel, capture | The answer foretells the end |
 | Reasons | A decline exists, a cancel was sent, or the timeout had passed |
@@ -56,7 +59,9 @@ that time is excused from "a final status is true" and, if it is a checkout, fro
 
 **Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, a gateway that
 throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements, tax, adjustments,
-schedules, a hold on all sellers, the rounding of partial refunds, and the console.
+schedules, a hold on all sellers, the rounding of partial refunds, and the console. Nor are these, which the simulation
+or an integration test has: a gateway that rejects a call for good, a gateway's new address, `--accept-data-loss`, callbacks
+before a restored cluster has its secret, and an id that is used for another amount after a restore.
 
 ## What it found
 
@@ -86,9 +91,25 @@ which fails at seed 1 with either fix taken out (`scripts/plant-bugs.sh outwait-
 5. **The simulated gateway's clock could start behind**, by 26 ms or more in run 8, where 69 authorizations seemed to
    precede their checkout's first request. It read two clocks with a gap between them, and now takes the best of five readings.
 
+A second reading, of everything since 0.1.0, found these. It found no way to lose data or to start an id twice.
+
+6. **A timeline showed a capture as open with nothing being done about it,** while its success waited for its siblings.
+   5755703 had dropped it from the driver to spare the collector, which was word for word the planted bug `call-not-driven`.
+   The simulation's `console` suite failed at seed 2. f0c81fd keeps the capture's reference alone; its cost wasn't timed.
+7. **The check had got weaker.** Limiting `already_paid` to a PUT let that code pass as the 409 of a cancel or capture, by
+   falling through to a rule that took any code. f48546a gives each call its one code.
+8. **An upgrade can hold a compensation up.** Voids and reversals now carry their reason, so a key that one release used
+   and the other replays gets 422. No money moves twice. The new release searches and, if need be, outwaits the key; in run
+   11 the last payment ended 37 s after the heal. By its code, 0.1.0 keeps replaying until a callback or an upgraded
+   leader takes over, and it can't apply the three commands that only a recovering cluster writes. The changelog says so.
+9. **Open, from reading only, and in 0.1.0 too.** A restored cluster looks for signs of undoing under the void's reference
+   and each reversal's *first*. If the old cluster was lost with no void made, and with a reversal made only at a later
+   attempt because the first had a 500, it sees none and may complete the checkout. The refund is then left as a break, and this
+   check excuses a checkout with such a break.
+
 ## Runs
 
-The machine had 32 cores and was shared; the check had 16 of them at most. Runs 1 to 4 and 6 were of the check's
+The machine had 32 cores and was shared; the check had 16 of them at most, and 8 from run 11 on. Runs 1 to 4 and 6 were of the check's
 unpushed commits on top of the one named.
 
 | Run | Commit | Seed | Scenarios | Load average | Result |
@@ -103,7 +124,12 @@ unpushed commits on top of the one named.
 | 8 | 1edaef9 | 101 | all | 40 to 130 | 2 broken: manual captures seemed to precede their requests, by 21 ms. Finding 5 |
 | 9 | 78b4e1d, with the fix of 5 | 101 | all | 80 to 90 | None broken in 23,106 payments; 109 s, with 38% of the shoppers left out |
 | 10 | 45d9eec, the last change to the product | 303 | all | about 35 | None broken in 26,107 payments, with 1 shopper left out |
+| 11 | f48546a, upgraded from 258d462 | 404 | all, 4 at once | 18 to 22 at first | Failed: three scenarios left out 5.0 to 8.9% of their shoppers. A build and a simulation ran on the same 8 cores. Nothing else broken in 35,967 payments |
+| 12 | f0c81fd | 404 | all, 3 at once | 36 | None broken in 33,503 payments; 155 s, with 0.5% left out |
+| 13 | f0c81fd, upgraded from 258d462 | 505 | all, 3 at once | 28 | None broken in 33,776 payments; 181 s, with 0.3% left out |
+| 14 | f0c81fd, restoring a backup of 258d462 | 505 | `restore`, edited to start on the old build | not noted | 29 of 402 reasons read `canceled`, as the manual says of what 0.1.0 undid. Nothing else broken in 2,674 payments |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
 150 ms is left out. Each scenario prints how many were: about 1% in run 7. A scenario that leaves out over 5% now fails, as run 9 would have.
+After run 11, three clusters ran at once in place of four, with nothing else on their cores. No limit or workload changed.
