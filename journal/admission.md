@@ -46,9 +46,19 @@ a real fault ([speed](speed.md)), but the second row shows that it wasn't this o
 parsing, routing and an index look-up, and waits in the same queues as the work. Once those queues passed a second,
 routers sent each call again, and clients timed out and sent theirs again.
 
-The door limits how many writes may wait for each shard, not their rate. A rate would have to be learned, and two thirds of
-a checkout's cost come a second after it is let in, so any rule that steps a rate up and down overshoots. We didn't
-build that. With a fixed number waiting, the intake falls as soon as saving slows. The number is for each shard, so a dead
-leader can't use up the room of the others, and it applies only after a slow write, so that a burst at an idle cluster isn't refused.
+The door's first rule limits how many writes may wait for each shard. A rate would have to be learned, but with a fixed number
+waiting, the intake falls as soon as saving slows. The number is for each shard, so a dead leader can't use up the room of
+the others, and it applies only after a slow write, so that a burst at an idle cluster isn't refused.
 
-The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own request.
+**On 18 cores that rule alone swung wildly.** Two thirds of a checkout's cost come a second after it is let in. So whenever
+the captures had drained, saving was quick, 90,000 a second got in, and their captures then filled the heap. The second
+rule damps that: after a slow write, a lane's intake may be only a quarter above its own recent average.
+
+| `spike.json` at 25,000, 18 cores, one run each | Accepted in a second, least and most | Completed a second | Submit / read p99 |
+| --- | --- | --- | --- |
+| 500 waiting a lane (52762f2) | 215; 95,000 | 29,200 | 805 / 2,343 ms |
+| 400, and a gradual rise | 40,000; 79,000 | 55,300 | 362 / 511 ms |
+| **250, and a gradual rise** (e7e3e9a) | not read | 53,800 | 266 / 392 ms |
+
+The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own
+request. And a stall of 200 ms at peak now turns some checkouts away, to come back a second later, where they would have waited.

@@ -98,17 +98,88 @@ not timed alone. **The first version lost entries**, and the simulation said so 
 overtaken another for the sign of an accepted loss of data, and skipped the gap. A batch now says how far its source knows
 the outbox to be posted.
 
+## 7. The tail, found by watching for stalls
+
+At this point the median was 15 to 25 ms and the p99 four to eight times that. We blamed checkpoint syncs and the host, and
+took the CPU for full. **Both guesses were mostly wrong.** Under `spike.json` the same 12 cores completed 39,400 a second,
+at 280 us each, so at 25,000 a third of the CPU is self-clocking's small batches and not a limit. And a throwaway thread
+that pinged each lane, and printed its stack when the answer took over 12 ms, showed that the stalls had several causes.
+
+All runs in this section are *busy*, 48 to 55 s long, and single. Added p50 / p99 in ms:
+
+| Change, on top of those before | `sale.json`, 25,000 | `peer.json`, 45,000 |
+| --- | --- | --- |
+| None (258d462) | 46 / 202 | |
+| A log entry's bytes are let go once both followers have it (1bab25e) | 40 / 315 | |
+| Four lanes (05e61ff) | 52 / 184 | |
+| The leader alone searches the index (d815f2e); a fixed heap, touched at start, with 16 MB regions (e514043) | 37 / 124; 26 / 97 | 34 / 164 |
+| The same with three lanes | 26 / 122 | 42 / 317 |
+| The feed is parsed off the lanes (cc684d9); checkpoints take turns (7a82e1c) | 32 / 99 | 48 / 110; 33 / 93 |
+| The same, with the heap not touched at start | 57 / 170 | 55 / 134 |
+| No append just to tell of a commit (3e2b143); fewer look-ups and survivors (5755703) | 35 / 113 | 27 / 71 |
+| The load generator and gateway on ZGC (7589f51) | 30 / 92 | |
+
+- **The Raft log was on the heap.** MicroRaft keeps 2,048 entries a shard whatever their size: about 500 MB at the sale's rate,
+  all copied by the collector, and more under overload. Letting go did nothing for the p99 alone, but it bounds the memory.
+  A follower that needs a released entry is told to copy the state, as for any trimmed log.
+- **One lane parsed the whole cluster's settlement feed**, 180,000 rows in a burst each second under `peer.json`. Three
+  checkouts in ten post to that lane's ledger shard. In the CPU profile it was 2%, so we had never looked at it.
+- **Checkpoints came in clumps.** They were due after a whole number of log segments, so two or three shards on each node
+  synced at the same moment, and nearly every slow log sync fell in a segment's first 2 MB.
+- **A pause that touches new pages is long** on this virtual machine: 36 ms on average against 25. Section 5 says that
+  touching the heap changed nothing; the noise then was larger than the effect. So was it for three lanes against four.
+- **Our own load generator paused for 20 to 37 ms each second**, and that counted as time added. Its lag at p99 was 8 to 13 ms
+  under G1 and is 0.7 ms under ZGC. That part of the gain is in the measurement, not in the nodes.
+
+Tried on the sale, and dropped:
+
+| | Added p50 / p99 | Why |
+| --- | --- | --- |
+| A young space of 128 MB; of 256 MB | 40 / 219; 41 / 132 | Pauses of 10 and 16 ms in place of 27, but seven and four a second |
+| Generational Shenandoah; ZGC | 75 / 368; 125 / 387 | Still more CPU than the pauses cost |
+| Three ledger shards in place of twelve | 53 / 365 | Fuller outbox batches saved no CPU |
+| A 100 us time slice for the log's thread; lanes pinned to cores as well | 33 / 121; 28 / 107 | That thread waits for a core 30% of the time, and neither changed that much |
+| Less inlining, as small nodes have | 30 / 85; 34 / 88; 40 / 114 | Within the noise |
+
+## 8. A storm of our own making
+
+The first run of `sale-node-down.json` at 25,000 had up to 28,000 unknown outcomes against a healthy gateway, and its audit never
+ended. After the failover, shards resumed the settlement feed at different places. Each made the reader ask for 64 pages ahead,
+which pushed the others' pages out of its cache, to be asked for again. The gateway thread that served them also served
+payments. Twelve pages in flight (7b62019) brought the peak to 407.
+
+The next run had two full collections: leaders kept 16 MB a shard for the dead follower. They now stop after 3 s of silence (2246d48).
+
+## 9. Commands against results, and the journal in RocksDB (5d4f727, removed in 1ec130c)
+
+Both were built as prototypes on the real sagas, ledger and history file, on one thread and without Raft. Three runs each, in turn, *busy*.
+
+| A checkout of four legs | CPU on a follower | Bytes of log |
+| --- | --- | --- |
+| **The log holds commands** | 6.7, 6.0 and 6.6 us | 287 |
+| The log holds results: each new state, and each outbox entry | 3.9, 4.1 and 4.3 us | 1,042 |
+
+Results would save 5 us of a checkout's 430, and write and send 3.6 times the bytes three times over. The leader would also
+have to undo a batch that fails to commit. The surprise was the 6.5 us: in a running node the same code takes about 17,
+because each round starts with cold caches.
+
+| A journal entry | To post, all threads | To export |
+| --- | --- | --- |
+| **Appended to a file** | 1.0, 1.2 and 1.2 us | 0.06 to 0.07 us |
+| In RocksDB, under its number | 2.2, 2.4 and 3.1 us | 0.4 to 0.8 us |
+
+That is 17 us more for a checkout over three replicas, before any deep compaction. [The seller index](seller-index.md) has its own comparison.
+
 ## Not built
 
-- **Replicating results in place of commands.** Followers spend about 14% of all CPU applying, and most of that is history,
-  index and balances, which they would still do. It would also need the leader to undo a batch that fails to commit.
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
   resolve captures that the log never opened.
-- **Answering for final checkouts from any replica**, and JDK 25's ahead-of-time cache. These are next.
+- **Gathering callbacks** as a checkout's captures are gathered. Each now commits alone, which is most of what `sale-callbacks.json` costs extra.
+- **Answering for final checkouts from any replica**, and JDK 25's ahead-of-time cache.
 
-## Where it ended
+## What limits it now
 
-The median is 15 to 25 ms, and the p99 is four to eight times that. Seconds with a submit p99 of 80-130 ms come between
-ones of 30, with no pause of that length in the collector's log. We suspect checkpoint syncs on the one disk that all three
-nodes share, and the host, but did not find the cause. For `peer.json`, three lanes look like the wrong choice: four gave
-103 ms at 45,000 in their best run, where three give 112 ms at 30,000.
+For the sale, the collector. Each node pauses for about 20 ms every 1.2 s, mostly to copy the dozen small objects of each
+of its 20,000 open gateway calls. A checkout passes through the cluster three times, and the p99 is one that meets two or
+three pauses. Keeping open calls in flat arrays, as waiting checkouts are, is the next step. For `peer.json`, where nothing
+waits, it is CPU: 27% goes to sockets, wake-ups and the log's sync, and 29% to applying commands, much of that in cache misses.
