@@ -102,10 +102,10 @@ A second reading, of everything since 0.1.0, found these. It found no way to los
    and the other replays gets 422. No money moves twice. The new release searches and, if need be, outwaits the key; in run
    11 the last payment ended 37 s after the heal. By its code, 0.1.0 keeps replaying until a callback or an upgraded
    leader takes over, and it can't apply the three commands that only a recovering cluster writes. The changelog says so.
-9. **Open, from reading only, and in 0.1.0 too.** A restored cluster looks for signs of undoing under the void's reference
+9. **Found by reading, and in 0.1.0 too.** A restored cluster looks for signs of undoing under the void's reference
    and each reversal's *first*. If the old cluster was lost with no void made, and with a reversal made only at a later
-   attempt because the first had a 500, it sees none and may complete the checkout. The refund is then left as a break, and this
-   check excuses a checkout with such a break.
+   attempt because the first had a 500, it saw none and could complete the checkout. A later attempt now waits for the
+   void. Making every reversal wait would have added a round to one checkout in a hundred. The simulation checks the order in every run with payments.
 
 ## Runs
 

@@ -56,6 +56,7 @@ plant give-up-while-searching resend shard/CheckoutTenure 'driver.recovery().isL
 plant fail-unasked early-resend backup/ResentTransfers '!Restored.searchesFirst(exchange.placement())' true
 plant fail-while-held-up early-resend backup/ResentTransfers '!desk.seesAllSentBeforeItOpened()' false
 plant fail-unsearched early-resend backup/ResentTransfers 'requireUnpaid(sighting);' ''
+plant reversal-before-void faults gateway/Resolution 'driver.waitsForVoid(call.ref())' false
 plant no-undo-search restore gateway/Resolution 'forgotten.hasSignsToSearch()' false
 plant reason-forgotten early-resend gateway/Recovery 'reasonNamed(reason))' 'Checkout.Reason.CANCELED)'
 plant cancel-while-held early-resend gateway/Recovery 'checkout.phase().isUndecided()' 'checkout.phase() != Checkout.Phase.HELD'

@@ -8,6 +8,7 @@ import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.check.UndoingLeavesASign;
 import pay.tessaly.simulation.console.Operator;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
@@ -121,7 +122,11 @@ public final class Suites {
     /** Payment traffic with every check, and no faults but those of these scenarios. */
     public static List<Scenario> payments(World world, long meanGapMs, Scenario... more) {
         List<Scenario> parts = new ArrayList<>(List.of(more));
-        parts.addAll(List.of(new Payments(world, meanGapMs), new Fence(world), new ReplicasAgree(world)));
+        parts.addAll(List.of(
+                new Payments(world, meanGapMs),
+                new Fence(world),
+                new UndoingLeavesASign(world),
+                new ReplicasAgree(world)));
         return parts;
     }
 

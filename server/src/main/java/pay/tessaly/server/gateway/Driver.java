@@ -36,6 +36,9 @@ public final class Driver {
     /** Captures that have succeeded, and wait to be committed with their siblings. */
     private final Set<OperationRef> gathered = new HashSet<>();
 
+    /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
+    private final Map<String, Integer> openVoids = new HashMap<>();
+
     private final Recovery recovery;
     private @Nullable CaptureGroup latestGroup;
     private boolean ended;
@@ -81,8 +84,18 @@ public final class Driver {
         Recovery.Forgotten forgotten = recovery.asForgotten(call);
         long keyAgeMs = forgotten == null ? ageMs : mostAgeMs(forgotten.earliestUseMs());
         Resolution resolution = new Resolution(this, call, keyAgeMs, forgotten);
-        open.put(call.ref(), resolution);
+        if (open.put(call.ref(), resolution) == null && call.ref().kind() == OperationRef.Kind.VOID) {
+            openVoids.merge(call.ref().owner(), 1, Integer::sum);
+        }
         return resolution;
+    }
+
+    /**
+     * A restored cluster knows that a checkout was being undone by its void, or by the first attempt at a reversal. So a later
+     * attempt waits for the void.
+     */
+    boolean waitsForVoid(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.REVERSAL && ref.attempt() > 1 && openVoids.containsKey(ref.owner());
     }
 
     public Recovery recovery() {
@@ -93,6 +106,9 @@ public final class Driver {
     public void settled(OperationRef ref) {
         Resolution resolution = gathered.remove(ref) ? null : open.remove(ref);
         if (resolution != null) {
+            if (ref.kind() == OperationRef.Kind.VOID) {
+                openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
+            }
             stopGathering(resolution);
             resolution.end(true);
         }

@@ -137,6 +137,10 @@ final class Resolution {
             startAfter(LEASE_WAIT_MS);
             return false;
         }
+        if (driver.waitsForVoid(call.ref())) {
+            startAfter(FIRST_PAUSE_MS);
+            return false;
+        }
         Gateway gateway = driver.desk().gateway();
         long nowMs = driver.loop().nowMs();
         Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
