@@ -50,8 +50,11 @@ either collector.
 | ZGC, a minor collection every 0.5 s | 2.7 ms | 650,000 | 21 s |
 | G1, 400 MB young generation, huge pages (00be5d8) | 1.1 ms | 660,000 | 16 s |
 
-The last two rows also have thread-local JSON buffers (f98d6d4); the shared pool was 3% of the first row's samples. G1
-suits this process because the record is in primitive arrays, which a young collection never scans.
+The last two rows also have thread-local JSON buffers (f98d6d4); the shared pool was 3% of the first row's samples. We
+chose G1, since the record is in primitive arrays, which a young collection never scans.
+
+That held only for `peer.json`. Under the sale, G1 paused the generator for 20 to 37 ms each second, which
+[counted against the nodes](speed.md). So it runs on ZGC after all, with a collection every second to keep it on the same pages.
 
 ## Showing that it can fail
 

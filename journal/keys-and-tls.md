@@ -23,10 +23,9 @@ Netty's BoringSSL build does all three kinds of connection. The JDK's engine was
 cluster's secret inside TLS, so a certificate that the same authority made for something else doesn't make a member.
 Trust for outgoing calls is one variable for the whole process, which covers the gateway, webhooks and every command.
 
-The only figure so far is from a shared machine with a load average over 100 on 32 cores. `bench sale.json --base 2000`
-ran with and without `--tls` at the same time, once, with two lanes a node: 1,240 and 1,202 microseconds of node CPU a
-checkout. Both runs missed their latency limits. At so low a rate fixed costs dominate, so this shows that TLS works
-under load and says little about its cost at the peak.
+At the sale's peak it costs less than we expected, a few percent of CPU: [Performance](../docs/performance.md#what-the-other-features-cost)
+has the run. Writes are batched already, so each record is large. An earlier try at base 2,000, on a busy machine, gave 1,240
+and 1,202 us a checkout with and without, which said little.
 
 ## Trace ids
 

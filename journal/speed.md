@@ -141,6 +141,10 @@ Tried on the sale, and dropped:
 | A 100 us time slice for the log's thread; lanes pinned to cores as well | 33 / 121; 28 / 107 | That thread waits for a core 30% of the time, and neither changed that much |
 | Less inlining, as small nodes have | 30 / 85; 34 / 88; 40 / 114 | Within the noise |
 
+On a quiet day the p99 is about 31 ms, against a limit of 15, and two tries changed nothing that we could see on a *busy* disk: only the
+first compiler (32 ms), and a heap touched at start with the log's file filled with zeros ahead of the writes (29 ms). The profile
+is wake-ups, sockets and syncs on one core, with 14% for the compiler. Five commits in a row, each with its own sync, leave little room under 15.
+
 ## 8. A storm of our own making
 
 The first run of `sale-node-down.json` at 25,000 had up to 28,000 unknown outcomes against a healthy gateway, and its audit never
@@ -174,7 +178,8 @@ That is 17 us more for a checkout over three replicas, before any deep compactio
 
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
   resolve captures that the log never opened.
-- **Gathering callbacks** as a checkout's captures are gathered. Each now commits alone, which is most of what `sale-callbacks.json` costs extra.
+- **Gathering callbacks** as a checkout's captures are gathered. Each now commits alone. By our estimate that is a fifth of what `sale-callbacks.json` costs extra, and
+  the rest is the callbacks' own HTTP and signatures.
 - **Answering for final checkouts from any replica**, and JDK 25's ahead-of-time cache.
 
 ## What limits it now
