@@ -25,7 +25,7 @@ public record CallProgress(
     private static final List<CallResult> RESULTS = List.of(CallResult.values());
 
     public enum Activity {
-        /** Waiting for its turn within the gateway's rate. */
+        /** Waiting for its turn within the gateway's rate, or behind its checkout's void. */
         QUEUED,
         PAUSED,
         SENDING,

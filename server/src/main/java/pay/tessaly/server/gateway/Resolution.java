@@ -138,7 +138,8 @@ final class Resolution {
             return false;
         }
         if (driver.waitsForVoid(call.ref())) {
-            startAfter(FIRST_PAUSE_MS);
+            // It stays queued, since this is no pause that a re-drive could end.
+            driver.loop().schedule(FIRST_PAUSE_MS, () -> driver.desk().enqueue(this));
             return false;
         }
         Gateway gateway = driver.desk().gateway();
