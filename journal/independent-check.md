@@ -123,11 +123,14 @@ unpushed commits on top of the one named.
 | 7 | 1edaef9 | 202 | all | 45 | None broken in 27,985 payments; 82 s |
 | 8 | 1edaef9 | 101 | all | 40 to 130 | 2 broken: manual captures seemed to precede their requests, by 21 ms. Finding 5 |
 | 9 | 78b4e1d, with the fix of 5 | 101 | all | 80 to 90 | None broken in 23,106 payments; 109 s, with 38% of the shoppers left out |
-| 10 | 45d9eec, the last change to the product | 303 | all | about 35 | None broken in 26,107 payments, with 1 shopper left out |
+| 10 | 45d9eec | 303 | all | about 35 | None broken in 26,107 payments, with 1 shopper left out |
 | 11 | f48546a, upgraded from 258d462 | 404 | all, 4 at once | 18 to 22 at first | Failed: three scenarios left out 5.0 to 8.9% of their shoppers. A build and a simulation ran on the same 8 cores. Nothing else broken in 35,967 payments |
 | 12 | f0c81fd | 404 | all, 3 at once | 36 | None broken in 33,503 payments; 155 s, with 0.5% left out |
 | 13 | f0c81fd, upgraded from 258d462 | 505 | all, 3 at once | 28 | None broken in 33,776 payments; 181 s, with 0.3% left out |
 | 14 | f0c81fd, restoring a backup of 258d462 | 505 | `restore`, edited to start on the old build | not noted | 29 of 402 reasons read `canceled`, as the manual says of what 0.1.0 undid. Nothing else broken in 2,674 payments |
+| 15 | ffd29c9 | 606 | all, 3 at once | about 40 | None broken |
+| 16 | 6e62136 | 707 | all, 3 at once | about 27 | Failed: `crashes` left out 6.8% of its shoppers. A benchmark's tools ran on the same cores. Nothing else broken in 35,395 payments |
+| 17 | 6e62136, the last change to the product | 707 | the same, alone on the machine | not noted | None broken in 33,683 payments, with 0.4% left out |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
