@@ -126,6 +126,11 @@ All runs in this section are *busy*, 48 to 55 s long, and single. Added p50 / p9
   checkouts in ten post to that lane's ledger shard. In the CPU profile it was 2%, so we had never looked at it.
 - **Checkpoints came in clumps.** They were due after a whole number of log segments, so two or three shards on each node
   synced at the same moment, and nearly every slow log sync fell in a segment's first 2 MB.
+- **All three replicas searched the index for every new id.** The leader now marks a submit that it has proved new, which took
+  the index from 3.8% of the sale's CPU to 2.5%. The mark is a last byte that 0.1.0 ignores; a new command would have stopped a
+  rolling upgrade. A filter of our own in memory would grow with the history, and wasn't built.
+- **MicroRaft follows each commit with an empty append**, so a follower applied one entry before it wrote the next. We drop
+  those, and the next append or heartbeat carries the news. It wasn't timed apart from the rest of its row.
 - **A pause that touches new pages is long** on this virtual machine: 36 ms on average against 25. Section 5 says that
   touching the heap changed nothing; the noise then was larger than the effect. So was it for three lanes against four.
 - **Our own load generator paused for 20 to 37 ms each second**, and that counted as time added. Its lag at p99 was 8 to 13 ms
