@@ -46,7 +46,7 @@ plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 
 # The console.
-plant call-not-driven console gateway/Driver 'gathered.add(outcome.ref());' ''
+plant call-not-driven console gateway/Driver 'calls.add(resolution' 'if (!resolution.isOver()) calls.add(resolution'
 
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'

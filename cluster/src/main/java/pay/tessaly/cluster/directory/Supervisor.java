@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
@@ -42,7 +43,7 @@ final class Supervisor implements Tenure {
     }
 
     @Override
-    public @Nullable Answer refusal(Decoder command) {
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
         DirectoryCommand.read(command);
         return directory.placement().isFounded() ? null : Answer.unavailable("the cluster is being founded");
     }

@@ -44,7 +44,8 @@ final class Leadership implements Leader {
     private final Encodable machine;
     private final Tenure tenure;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-    private final Encoder scratch = new Encoder();
+    private final Encoder logged = new Encoder();
+    private final Encoder proposed = new Encoder();
     private List<Read> reads = new ArrayList<>();
     private @Nullable Round inFlight;
     private long confirmedMs;
@@ -71,18 +72,14 @@ final class Leadership implements Leader {
     }
 
     void write(Decoder command, Consumer<Answer> reply) {
-        Answer refusal = batches.size() >= MAX_QUEUED_BATCHES
+        command.fork().copyRest(logged.clear());
+        Answer early = batches.size() >= MAX_QUEUED_BATCHES
                 ? Answer.overloaded("the shard's queue of writes is full")
-                : tenure.refusal(command.fork());
-        if (refusal == null) {
-            enqueue(
-                    out -> {
-                        command.fork().copyRest(out);
-                        tenure.annotate(command, out);
-                    },
-                    reply);
+                : tenure.screen(command, logged);
+        if (early == null) {
+            enqueue(logged, reply);
         } else {
-            reply.accept(refusal);
+            reply.accept(early);
         }
     }
 
@@ -98,16 +95,16 @@ final class Leadership implements Leader {
 
     @Override
     public void propose(Encodable command) {
-        enqueue(command, null);
+        command.write(proposed.clear());
+        enqueue(proposed, null);
     }
 
-    private void enqueue(Encodable command, @Nullable Consumer<Answer> reply) {
+    private void enqueue(Encoder command, @Nullable Consumer<Answer> reply) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
             batches.add(new Batch(loop.nowMs()));
         }
         calls++;
-        command.write(scratch.clear());
-        batches.getLast().add(scratch, reply);
+        batches.getLast().add(command, reply);
         sendSoon();
     }
 

@@ -8,6 +8,8 @@ import pay.tessaly.base.MalformedException;
 /** How a call to a shard ended. */
 public sealed interface Answer extends Encodable {
 
+    String AT_CAPACITY = "the cluster is at its capacity";
+
     record Ok(byte[] bytes) implements Answer {
         public Decoder body() {
             return new Decoder(bytes);

@@ -1,7 +1,6 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
@@ -66,11 +65,6 @@ public sealed interface CheckoutCommand extends Command {
             if (provedNew) {
                 markProvedNew(out);
             }
-        }
-
-        /** The id, if the command is a submit. */
-        public static @Nullable String idIn(Decoder command) {
-            return command.count() == SUBMIT ? command.text() : null;
         }
 
         public static void markProvedNew(Encoder submit) {

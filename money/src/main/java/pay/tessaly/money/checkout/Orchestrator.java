@@ -189,7 +189,7 @@ public final class Orchestrator implements Book {
     }
 
     public boolean isOpen(String key) {
-        return checkouts.isOpen(key) || refunds.isOpen(key);
+        return holderOf(key).isOpen(key);
     }
 
     public Refundable refundable() {
@@ -207,12 +207,16 @@ public final class Orchestrator implements Book {
 
     @Override
     public @Nullable Saga find(String key) {
-        return key.indexOf('/') < 0 ? checkouts.find(key) : refunds.find(key);
+        return holderOf(key).find(key);
     }
 
     @Override
     public Reply show(String key) {
-        return (key.indexOf('/') < 0 ? checkouts : refunds).show(key);
+        return holderOf(key).show(key);
+    }
+
+    private Sagas<?> holderOf(String key) {
+        return key.indexOf('/') < 0 ? checkouts : refunds;
     }
 
     @Override

@@ -64,17 +64,12 @@ public record AnnexedService(Service main, List<Annex> annexes) implements Servi
 
     private record Duties(Tenure main, List<Annex> annexes, List<Annex.Duty> duties) implements Tenure {
         @Override
-        public @Nullable Answer refusal(Decoder command) {
+        public @Nullable Answer screen(Decoder command, Encoder logged) {
             if (!isForAnnex(command)) {
-                return main.refusal(command);
+                return main.screen(command, logged);
             }
             pick(annexes, command).check(command);
             return null;
-        }
-
-        @Override
-        public void annotate(Decoder command, Encoder logged) {
-            main.annotate(command, logged);
         }
 
         @Override

@@ -39,10 +39,6 @@ public record CallProgress(
         static final List<Activity> ALL = List.of(values());
     }
 
-    static CallProgress succeededAtOnce(OperationRef ref) {
-        return new CallProgress(ref, Activity.SAVING, 1, CallResult.SUCCEEDED, false, 0);
-    }
-
     @Override
     public void write(Encoder out) {
         ref.write(out);

@@ -1,6 +1,7 @@
 package pay.tessaly.server.gateway;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
@@ -11,15 +12,10 @@ import pay.tessaly.money.saga.Outcome;
  * the checkout go on. Any other news ends the gathering. Nothing depends on it: a success that is lost is asked for again.
  */
 final class CaptureGroup {
-    final String checkout;
-    private final Encoder successes = new Encoder();
+    private @Nullable Encoder successes;
     private int gathered;
     private int awaited;
     private boolean gathering = true;
-
-    CaptureGroup(String checkout) {
-        this.checkout = checkout;
-    }
 
     boolean isGathering() {
         return gathering;
@@ -31,15 +27,19 @@ final class CaptureGroup {
 
     /** Returns whether it was the last. */
     boolean add(Outcome success) {
+        if (successes == null) {
+            successes = new Encoder();
+        }
         CheckoutCommand.Captured.writeLeg(success, successes);
         return ++gathered == awaited;
     }
 
     /** Ends the gathering, and gives what it has so far to be committed. */
-    void release(Consumer<Command> commit) {
-        if (gathering && gathered > 0) {
+    void release(String checkout, Consumer<Command> commit) {
+        if (successes != null) {
             commit.accept(CheckoutCommand.Captured.of(checkout, gathered, successes));
         }
+        successes = null;
         gathering = false;
     }
 }

@@ -1,16 +1,17 @@
 package pay.tessaly.server.gateway;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.saga.Command;
@@ -31,16 +32,16 @@ public final class Driver {
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
-    private final Map<OperationRef, Resolution> open = new HashMap<>();
-
-    /** Captures that have succeeded, and wait to be committed with their siblings. */
-    private final Set<OperationRef> gathered = new HashSet<>();
+    private final ObjectOpenHashSet<Resolution> open = new ObjectOpenHashSet<>();
+    private final Encoder scratch = new Encoder();
+    private final Pauses pauses;
 
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
     private final Map<String, Integer> openVoids = new HashMap<>();
 
     private final Recovery recovery;
-    private @Nullable CaptureGroup latestGroup;
+    private CaptureGroup latestGroup = new CaptureGroup();
+    private String latestGroupOwner = "";
     private boolean ended;
 
     public Driver(
@@ -50,6 +51,7 @@ public final class Driver {
             Supplier<OptionalLong> restoredFromMs,
             Consumer<Command> toNextLeader) {
         recovery = new Recovery(desk, leader, restoredFromMs);
+        pauses = new Pauses(loop);
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -62,8 +64,9 @@ public final class Driver {
         Resolution resolution = add(call, 0);
         if (attemptsBefore == 0 && call.ref().kind() == OperationRef.Kind.CAPTURE) {
             // A checkout's captures open one after the other, in one commit.
-            if (latestGroup == null || !latestGroup.checkout.equals(call.ref().owner())) {
-                latestGroup = new CaptureGroup(call.ref().owner());
+            if (!latestGroupOwner.equals(call.ref().owner())) {
+                latestGroup = new CaptureGroup();
+                latestGroupOwner = call.ref().owner();
             }
             latestGroup.join();
             resolution.group = latestGroup;
@@ -84,7 +87,8 @@ public final class Driver {
         Recovery.Forgotten forgotten = recovery.asForgotten(call);
         long keyAgeMs = forgotten == null ? ageMs : mostAgeMs(forgotten.earliestUseMs());
         Resolution resolution = new Resolution(this, call, keyAgeMs, forgotten);
-        if (open.put(call.ref(), resolution) == null && call.ref().kind() == OperationRef.Kind.VOID) {
+        Invariant.check(open.add(resolution), "an attempt opens once");
+        if (call.ref().kind() == OperationRef.Kind.VOID) {
             openVoids.merge(call.ref().owner(), 1, Integer::sum);
         }
         return resolution;
@@ -104,8 +108,9 @@ public final class Driver {
 
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
-        Resolution resolution = gathered.remove(ref) ? null : open.remove(ref);
+        Resolution resolution = find(ref);
         if (resolution != null) {
+            open.remove(resolution);
             if (ref.kind() == OperationRef.Kind.VOID) {
                 openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
             }
@@ -114,19 +119,21 @@ public final class Driver {
         }
     }
 
+    private @Nullable Resolution find(OperationRef ref) {
+        return open.get(new PackedCall(ref, scratch));
+    }
+
     public void forEachCall(Consumer<GatewayCall> action) {
-        open.values().forEach(resolution -> action.accept(resolution.call()));
+        open.forEach(resolution -> action.accept(resolution.call()));
     }
 
     /** One for each of the saga's open calls. */
     public List<CallProgress> progress(Saga saga) {
         List<CallProgress> calls = new ArrayList<>();
         saga.forEachOpenCall(call -> {
-            Resolution resolution = open.get(call.ref());
+            Resolution resolution = find(call.ref());
             if (resolution != null) {
                 calls.add(resolution.progress());
-            } else if (gathered.contains(call.ref())) {
-                calls.add(CallProgress.succeededAtOnce(call.ref()));
             }
         });
         return calls;
@@ -134,21 +141,35 @@ public final class Driver {
 
     /** Ends an open call's pause, if it is in one. */
     public void hurry(OperationRef ref) {
-        Optional.ofNullable(open.get(ref)).ifPresent(Resolution::hurry);
+        Optional.ofNullable(find(ref)).ifPresent(Resolution::hurry);
+    }
+
+    /**
+     * Takes a callback's outcome, if it is a success that can wait for its siblings'. The callback may then be acknowledged
+     * unsaved, since a new leader would ask the gateway again.
+     */
+    public boolean gather(Outcome outcome) {
+        Resolution resolution = find(outcome.ref());
+        return resolution != null && gather(resolution, outcome);
+    }
+
+    private boolean gather(Resolution resolution, Outcome outcome) {
+        CaptureGroup group = resolution.group;
+        if (group == null || !group.isGathering() || outcome.result() != Outcome.Result.SUCCEEDED) {
+            return false;
+        }
+        if (!resolution.isOver()) {
+            resolution.end(true);
+            if (group.add(outcome)) {
+                stopGathering(resolution);
+            }
+        }
+        return true;
     }
 
     /** A decision is true for ever, so one that comes after the tenure is passed on. A dead key's proof isn't. */
     void report(Resolution resolution, Outcome outcome) {
-        CaptureGroup group = resolution.group;
-        if (group != null && group.isGathering() && outcome.result() == Outcome.Result.SUCCEEDED) {
-            // Let go at once, or the collector would copy it while its siblings take their time.
-            open.remove(outcome.ref());
-            gathered.add(outcome.ref());
-            resolution.end(true);
-            if (group.add(outcome)) {
-                group.release(this::commit);
-            }
-        } else if (ended || !resolution.isOver()) {
+        if (!gather(resolution, outcome) && (ended || !resolution.isOver())) {
             stopGathering(resolution);
             commit(Command.settle(outcome));
         }
@@ -156,8 +177,9 @@ public final class Driver {
 
     /** This call hasn't simply succeeded, so its siblings' successes shouldn't wait for it. */
     void stopGathering(Resolution resolution) {
-        if (resolution.group != null) {
-            resolution.group.release(this::commit);
+        CaptureGroup group = resolution.group;
+        if (group != null && group.isGathering()) {
+            group.release(resolution.ref().owner(), this::commit);
         }
     }
 
@@ -172,16 +194,23 @@ public final class Driver {
     public void end() {
         ended = true;
         recovery.end();
-        open.values().forEach(resolution -> {
+        open.forEach(resolution -> {
             stopGathering(resolution);
             resolution.end(false);
         });
         open.clear();
-        gathered.clear();
     }
 
     GatewayDesk desk() {
         return desk;
+    }
+
+    Pauses pauses() {
+        return pauses;
+    }
+
+    Encoder scratch() {
+        return scratch;
     }
 
     Loop loop() {

@@ -136,37 +136,39 @@ public final class HttpGateway implements Gateway {
             OperationRef ref, Request request, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
         Endpoint endpoint =
                 endpoints.get(endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size()));
-        // The request itself isn't kept, or the collector would have to copy it for as long as the gateway takes.
+        // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         String method = request.method();
-        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(ref, method, response, reader)));
+        OperationRef.Kind kind = ref.kind();
+        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(kind, method, response, reader)));
     }
 
-    private Sighting interpret(OperationRef ref, String method, Response response, Function<byte[], Sighting> reader) {
+    private Sighting interpret(
+            OperationRef.Kind kind, String method, Response response, Function<byte[], Sighting> reader) {
         try {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
                 case 429, 503 -> Sighting.Nothing.THROTTLED;
                 case 500 -> method.equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {
-                    complain(ref, method, "status " + response.status());
+                    complain(kind, method, "status " + response.status());
                     yield method.equals("POST") ? Sighting.Nothing.REJECTED : Sighting.Nothing.NO_ANSWER;
                 }
-                case 401 -> complain(ref, method, "status 401");
+                case 401 -> complain(kind, method, "status 401");
                 default -> Sighting.Nothing.NO_ANSWER;
             };
         } catch (JacksonException | MalformedException _) {
-            return complain(ref, method, "a body that isn't an operation");
+            return complain(kind, method, "a body that isn't an operation");
         }
     }
 
     /** The body isn't logged, since it may repeat the payment method. */
-    private Sighting complain(OperationRef ref, String method, String what) {
+    private Sighting complain(OperationRef.Kind kind, String method, String what) {
         if (System.nanoTime() - loggedAtNs >= LOG_EVERY_NS) {
             loggedAtNs = System.nanoTime();
             LOG.warn(
-                    "the gateway answered a {} for {} with {}; check --gateway and TPAY_GATEWAY_KEY",
+                    "the gateway answered a {} for one {} with {}; check --gateway and TPAY_GATEWAY_KEY",
                     method,
-                    references.reference(ref),
+                    Json.name(kind),
                     what);
         }
         return Sighting.Nothing.NO_ANSWER;

@@ -17,7 +17,7 @@ import pay.tessaly.server.metrics.Meters.CallResult;
  * intent, or a search that found nothing. Whatever was made since is still remembered when the request arrives. Once
  * the window has passed, a search comes first. The window is timed on this node's own steady clock.
  */
-final class Resolution {
+final class Resolution extends PackedCall implements Consumer<Sighting> {
     private static final long SLACK_MS = 250;
     private static final long LEASE_WAIT_MS = 25;
     private static final long FIRST_PAUSE_MS = 200;
@@ -32,7 +32,6 @@ final class Resolution {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Driver driver;
-    private final GatewayCall call;
     private final Recovery.@Nullable Forgotten forgotten;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
@@ -60,17 +59,17 @@ final class Resolution {
     private int requests;
     private long pauseEndMs;
 
-    /** Rises whenever a pause ends, so that the timer of one that was cut short does nothing. */
-    private int wakes;
+    /** When the latest request was made. There is never more than one under way. */
+    private long askedMs;
 
     /**
      * @param ageMs at least as long as has passed since the key could first be used
      * @param forgotten null unless an attempt that a restore has forgotten may have made the operation
      */
     Resolution(Driver driver, GatewayCall call, long ageMs, Recovery.@Nullable Forgotten forgotten) {
+        super(call, driver.scratch());
         this.forgotten = forgotten;
         this.driver = driver;
-        this.call = call;
         // Any earlier leader has stopped sending by now.
         lastSentMs = driver.loop().nowMs();
         firstWindowEndMs = lastSentMs + driver.desk().safeWindowMs() - ageMs;
@@ -84,11 +83,7 @@ final class Resolution {
     }
 
     boolean isAuthorization() {
-        return call.ref().kind() == OperationRef.Kind.AUTHORIZATION;
-    }
-
-    GatewayCall call() {
-        return call;
+        return kind == OperationRef.Kind.AUTHORIZATION;
     }
 
     boolean isOver() {
@@ -96,28 +91,23 @@ final class Resolution {
     }
 
     void startAfter(long delayMs) {
-        if (delayMs == 0) {
-            wake(wakes);
-        } else {
-            activity = Activity.PAUSED;
-            pauseEndMs = driver.loop().nowMs() + delayMs;
-            int wakesBefore = wakes;
-            driver.loop().schedule(delayMs, () -> wake(wakesBefore));
+        if (over) {
+            return;
         }
-    }
-
-    private void wake(int wakesBefore) {
-        if (wakes == wakesBefore) {
-            wakes++;
+        if (delayMs == 0) {
             activity = Activity.QUEUED;
             driver.desk().enqueue(this);
+        } else {
+            activity = Activity.PAUSED;
+            pauseEndMs = driver.pauses().add(this, delayMs);
         }
     }
 
     /** Safe at any time: pauses only spare the gateway, and {@link #proceed} alone decides what may be sent. */
     void hurry() {
         if (activity == Activity.PAUSED) {
-            wake(wakes);
+            driver.pauses().remove(this, pauseEndMs);
+            startAfter(0);
         }
     }
 
@@ -125,7 +115,7 @@ final class Resolution {
         long leftMs = activity == Activity.PAUSED
                 ? Math.max(0, pauseEndMs - driver.loop().nowMs())
                 : 0;
-        return new CallProgress(call.ref(), activity, requests, lastResult, unknown, leftMs);
+        return new CallProgress(ref(), activity, requests, lastResult, unknown, leftMs);
     }
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
@@ -134,35 +124,39 @@ final class Resolution {
             return false;
         }
         if (!driver.leader().holdsLease()) {
-            startAfter(LEASE_WAIT_MS);
+            requeueAfter(LEASE_WAIT_MS);
             return false;
         }
+        GatewayCall call = call();
         if (driver.waitsForVoid(call.ref())) {
-            // It stays queued, since this is no pause that a re-drive could end.
-            driver.loop().schedule(FIRST_PAUSE_MS, () -> driver.desk().enqueue(this));
+            requeueAfter(FIRST_PAUSE_MS);
             return false;
         }
         Gateway gateway = driver.desk().gateway();
-        long nowMs = driver.loop().nowMs();
-        Consumer<Sighting> then = sighting -> onSighting(sighting, nowMs);
+        askedMs = driver.loop().nowMs();
         requests++;
         if (forgotten != null && forgotten.hasSignsToSearch()) {
-            forgotten.searchForSign(sighting -> onSearchedForSign(sighting, nowMs));
+            forgotten.searchForSign(this::onSearchedForSign);
         } else if (pending != null) {
             activity = Activity.POLLING;
-            gateway.read(call.ref(), pending, then);
-        } else if (provableAtMs != NEVER || nowMs >= safeUntilMs) {
+            gateway.read(call.ref(), pending, this);
+        } else if (provableAtMs != NEVER || askedMs >= safeUntilMs) {
             activity = Activity.SEARCHING;
-            gateway.search(call, then);
+            gateway.search(call, this);
         } else {
-            lastSentMs = nowMs;
+            lastSentMs = askedMs;
             activity = Activity.SENDING;
-            gateway.send(call, then);
+            gateway.send(call, this);
         }
         return true;
     }
 
-    private void onSearchedForSign(Sighting sighting, long askedMs) {
+    /** It shows as queued meanwhile, since this is no pause that a re-drive could end. */
+    private void requeueAfter(long delayMs) {
+        driver.loop().schedule(delayMs, () -> driver.desk().enqueue(this));
+    }
+
+    private void onSearchedForSign(Sighting sighting) {
         driver.desk().observe(sighting, askedMs);
         if (sighting == Sighting.Nothing.NOT_FOUND || sighting.isOperation()) {
             startAfter(0);
@@ -171,7 +165,8 @@ final class Resolution {
         }
     }
 
-    private void onSighting(Sighting sighting, long askedMs) {
+    @Override
+    public void accept(Sighting sighting) {
         driver.desk().observe(sighting, askedMs);
         lastResult = sighting.result();
         // Whatever doesn't end in a report goes on to pause or queue.
@@ -180,23 +175,30 @@ final class Resolution {
             forgotten.saw(sighting, provableAtMs == NEVER);
         }
         switch (sighting) {
-            case Sighting.Decided decided -> driver.report(this, decided.toOutcome(call.ref()));
-            case Sighting.Pending(String operation) -> {
-                pending = operation;
-                retry(FIRST_POLL_MS);
-            }
-            case Sighting.Nothing.NOT_FOUND -> onNotFound(askedMs);
+            case Sighting.Decided decided -> driver.report(this, decided.toOutcome(ref()));
+            case Sighting.Pending(String operation) -> onPending(operation);
+            case Sighting.Nothing.NOT_FOUND -> onNotFound();
             case Sighting.Nothing.KEY_SPOILED -> onSpoiled();
-            case Sighting.Nothing.REJECTED -> onRejected(askedMs);
+            case Sighting.Nothing.REJECTED -> onRejected();
             case Sighting.Nothing.REFERENCE_TAKEN -> {
                 giveUp();
-                onNotFound(askedMs);
+                onNotFound();
             }
             case Sighting.Nothing.THROTTLED -> retry(0);
             case Sighting.Nothing.NO_ANSWER -> {
                 markUnknown();
                 retry(0);
             }
+        }
+    }
+
+    /** Its siblings' successes wait for its callback, but not beyond the first poll. */
+    private void onPending(String operation) {
+        pending = operation;
+        if (pauses == 0) {
+            pause(FIRST_POLL_MS);
+        } else {
+            retry(FIRST_POLL_MS);
         }
     }
 
@@ -210,7 +212,7 @@ final class Resolution {
     }
 
     /** An earlier copy may have made the operation, so a search comes next. */
-    private void onRejected(long askedMs) {
+    private void onRejected() {
         firstRejectedMs = Math.min(firstRejectedMs, askedMs);
         safeUntilMs = Long.MIN_VALUE;
         if (askedMs - firstRejectedMs >= REJECTED_FOR_GOOD_MS) {
@@ -226,23 +228,26 @@ final class Resolution {
         provableAtMs = lastSentMs + GatewayDesk.UNTIL_VISIBLE_MS + SLACK_MS;
     }
 
-    private void onNotFound(long askedMs) {
+    private void onNotFound() {
         if (provableAtMs == NEVER) {
             safeUntilMs = askedMs + driver.desk().safeWindowMs();
             startAfter(0);
         } else if (askedMs < provableAtMs) {
             retry(0);
         } else if (!over) {
-            driver.report(
-                    this, new Outcome(call.ref(), givenUp ? Outcome.Result.DECLINED : Outcome.Result.KEY_DEAD, ""));
+            driver.report(this, new Outcome(ref(), givenUp ? Outcome.Result.DECLINED : Outcome.Result.KEY_DEAD, ""));
         }
     }
 
     private void retry(long atLeastMs) {
         if (!over) {
             driver.stopGathering(this);
-            startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
+            pause(atLeastMs);
         }
+    }
+
+    private void pause(long atLeastMs) {
+        startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
     }
 
     static long pauseMs(int pausesBefore, RandomGenerator random) {
@@ -260,6 +265,10 @@ final class Resolution {
     void end(boolean settled) {
         if (!over) {
             over = true;
+            if (activity == Activity.PAUSED) {
+                driver.pauses().remove(this, pauseEndMs);
+            }
+            activity = Activity.SAVING;
             driver.desk().closed(this, settled, unknown);
         }
     }

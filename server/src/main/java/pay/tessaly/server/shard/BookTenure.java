@@ -3,7 +3,6 @@ package pay.tessaly.server.shard;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
@@ -22,8 +21,8 @@ import pay.tessaly.server.json.Json;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 abstract class BookTenure implements Tenure, Effects {
-    /** Commits this slow mean that the nodes have more work than they can do. */
-    static final long MAX_BACKLOG_MS = 150;
+    /** Commits this slow mean that the nodes have more work than they can do. A stall is shorter. */
+    private static final long MAX_BACKLOG_MS = 500;
 
     final Site site;
     final Leader leader;
@@ -49,9 +48,6 @@ abstract class BookTenure implements Tenure, Effects {
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
     }
 
-    /** The key of the saga that this command would start, or null if it starts none. */
-    abstract @Nullable String sagaStartedBy(Decoder command);
-
     /** Answers the queries that only this kind of shard knows. */
     abstract Reply answer(Query query);
 
@@ -65,26 +61,23 @@ abstract class BookTenure implements Tenure, Effects {
             return "the node's disk is nearly full";
         }
         return leader.backlogMs() > MAX_BACKLOG_MS
-                ? "the cluster is at its capacity"
+                ? Answer.AT_CAPACITY
                 : site.desk().whyFull();
     }
 
-    /** Only new sagas are ever refused. Whatever helps to finish an open one gets through. */
-    @Override
-    public @Nullable Answer refusal(Decoder command) {
-        String key = sagaStartedBy(command);
-        if (key == null) {
-            return null;
-        }
-        String why = whyFull();
-        Placement placement = site.lane().view().placement();
-        if ((why == null && !Intake.anyPaused(placement)) || book.find(key) != null) {
-            return null;
-        }
+    /** Why a command that would start this saga is refused, or null. Whatever helps to finish an open one gets through. */
+    @Nullable
+    Answer refusal(String key) {
+        return book.find(key) == null ? refusalOfNew(key) : null;
+    }
+
+    @Nullable
+    Answer refusalOfNew(String key) {
         Intake kind = Intake.of(site.shard(), key);
-        if (kind.isPaused(placement)) {
+        if (kind.isPaused(site.lane().view().placement())) {
             return Answer.unavailable("new " + Json.name(kind) + " are paused");
         }
+        String why = whyFull();
         return why == null ? null : Answer.overloaded(why);
     }
 

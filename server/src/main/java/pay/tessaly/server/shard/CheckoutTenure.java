@@ -11,6 +11,7 @@ import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -66,23 +67,32 @@ final class CheckoutTenure extends BookTenure {
     }
 
     @Override
-    @Nullable
-    String sagaStartedBy(Decoder command) {
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
         return switch (CheckoutCommand.read(command)) {
-            case CheckoutCommand.Submit submit -> submit.id();
-            case CheckoutCommand.AskRefund refund -> Saga.key(refund.checkout(), refund.id());
+            case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), logged);
+            case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
-                Saga.key(refund.checkout(), refund.id());
+                refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.Settle(Outcome outcome) ->
+                driver.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
+            when action == CheckoutCommand.Action.CANCEL
+                    && Restored.searchesFirst(site.lane().view().placement())
+                    && isBeingLookedUp(id) ->
+                Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed");
             default -> null;
         };
     }
 
-    @Override
-    public void annotate(Decoder command, Encoder logged) {
-        String id = CheckoutCommand.Submit.idIn(command);
-        if (id != null && orchestrator.find(id) == null && starting.add(id)) {
+    private @Nullable Answer screenSubmit(String id, Encoder logged) {
+        if (orchestrator.find(id) != null) {
+            return null;
+        }
+        Answer refusal = refusalOfNew(id);
+        if (refusal == null && starting.add(id)) {
             CheckoutCommand.Submit.markProvedNew(logged);
         }
+        return refusal;
     }
 
     @Override
@@ -128,18 +138,6 @@ final class CheckoutTenure extends BookTenure {
                 }
             }
         }
-    }
-
-    @Override
-    public @Nullable Answer refusal(Decoder command) {
-        if (Restored.searchesFirst(site.lane().view().placement())
-                && CheckoutCommand.read(command.fork())
-                        instanceof CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
-                && action == CheckoutCommand.Action.CANCEL
-                && isBeingLookedUp(id)) {
-            return Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed");
-        }
-        return super.refusal(command);
     }
 
     private boolean isBeingLookedUp(String id) {

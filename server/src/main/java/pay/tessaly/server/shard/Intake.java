@@ -20,10 +20,6 @@ public enum Intake {
         return placement.settings().containsKey(setting);
     }
 
-    static boolean anyPaused(Placement placement) {
-        return CHECKOUTS.isPaused(placement) || REFUNDS.isPaused(placement) || PAYOUTS.isPaused(placement);
-    }
-
     static Intake of(Shard shard, String sagaKey) {
         if (shard.kind().equals(Kinds.LEDGER)) {
             return PAYOUTS;

@@ -2,6 +2,8 @@ package pay.tessaly.server.shard;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Ledger;
@@ -14,6 +16,9 @@ import pay.tessaly.server.verify.Verifier;
 
 /** The leader of a ledger shard. It also answers for balances and the journal. */
 final class LedgerTenure extends BookTenure {
+    private static final long SLOW_FOR_RUNS_MS = 50;
+    private static final long TOO_SLOW_FOR_RUNS_MS = 150;
+
     private final Ledger ledger;
     private final RunDriver runs;
     private final Verifier verifier;
@@ -27,10 +32,12 @@ final class LedgerTenure extends BookTenure {
 
     /** A run slows down well before checkouts would be refused. */
     private RunDriver.Room roomForRuns() {
-        if (whyFull() != null || Intake.PAYOUTS.isPaused(site.lane().view().placement())) {
+        if (whyFull() != null
+                || leader.backlogMs() > TOO_SLOW_FOR_RUNS_MS
+                || Intake.PAYOUTS.isPaused(site.lane().view().placement())) {
             return RunDriver.Room.NONE;
         }
-        return site.desk().hasQueue() || leader.backlogMs() > MAX_BACKLOG_MS / 3
+        return site.desk().hasQueue() || leader.backlogMs() > SLOW_FOR_RUNS_MS
                 ? RunDriver.Room.LITTLE
                 : RunDriver.Room.PLENTY;
     }
@@ -49,11 +56,11 @@ final class LedgerTenure extends BookTenure {
     }
 
     @Override
-    @Nullable
-    String sagaStartedBy(Decoder command) {
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
         return switch (LedgerCommand.read(command)) {
-            case LedgerCommand.PayOut payOut -> Saga.key(payOut.seller(), payOut.id());
-            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) -> Saga.key(payOut.seller(), payOut.id());
+            case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
+                refusal(Saga.key(payOut.seller(), payOut.id()));
             default -> null;
         };
     }
