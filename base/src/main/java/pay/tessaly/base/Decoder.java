@@ -64,6 +64,11 @@ public final class Decoder {
         return length == 0 ? "" : new String(buffer, skip(length), length, UTF_8);
     }
 
+    public Decoder skipText() {
+        skip(count());
+        return this;
+    }
+
     /** What {@link Encoder#bytes} wrote of {@link BigInteger#toByteArray}. */
     public BigInteger bigInteger() {
         byte[] bytes = bytes();

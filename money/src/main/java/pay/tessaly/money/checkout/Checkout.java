@@ -169,7 +169,7 @@ public final class Checkout implements Saga {
     }
 
     private Phase captureLegs(Context context) {
-        for (int leg = 0; leg < order.legs().size(); leg++) {
+        for (int leg = 0; leg < order.legCount(); leg++) {
             steps.open(Kind.CAPTURE, leg, context);
         }
         return Phase.CAPTURING;
@@ -177,7 +177,7 @@ public final class Checkout implements Saga {
 
     /** Sellers are credited only now, so money that may still be given back can never be paid out. */
     private Phase postSales(Context context) {
-        for (int leg = 0; leg < order.legs().size(); leg++) {
+        for (int leg = 0; leg < order.legCount(); leg++) {
             post(EntryKind.SALE, leg, steps.capture(leg), context);
         }
         return Phase.POSTING;
@@ -188,7 +188,7 @@ public final class Checkout implements Saga {
         if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
-        for (int leg = 0; leg < order.legs().size(); leg++) {
+        for (int leg = 0; leg < order.legCount(); leg++) {
             if (steps.capture(leg).hasSucceeded() && steps.reversal(leg).isUnused()) {
                 post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
                 steps.open(Kind.REVERSAL, leg, context);

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
@@ -31,7 +32,7 @@ public final class CheckoutSteps implements Encodable {
         this.order = order;
         authorization = source.get();
         voiding = source.get();
-        captures = new Step[order.legs().size()];
+        captures = new Step[order.legCount()];
         reversals = new Step[captures.length];
         for (int leg = 0; leg < captures.length; leg++) {
             captures[leg] = source.get();
@@ -86,7 +87,10 @@ public final class CheckoutSteps implements Encodable {
 
     void open(Kind kind, int leg, Context context) {
         requireNonNull(find(kind, leg)).open(context.nowMs());
-        ifOpen(kind, leg, context.effects()::opened);
+        // Describing the call would decode the order, on followers too.
+        if (context.effects() != Effects.NONE) {
+            ifOpen(kind, leg, context.effects()::opened);
+        }
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {

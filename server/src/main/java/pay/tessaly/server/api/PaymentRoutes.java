@@ -63,13 +63,17 @@ public final class PaymentRoutes {
         if (!capture.equals("automatic") && !capture.equals("manual")) {
             throw body.invalid("capture", "must be automatic or manual");
         }
-        Order order = new Order(
+        return new Order(
                 body.id("shopper"),
                 body.currency("currency"),
                 Valid.paymentMethod("payment_method", body.text("payment_method")),
                 (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S),
                 capture.equals("manual"),
-                new ArrayList<>());
+                legs(body));
+    }
+
+    private static List<Order.Leg> legs(Fields body) {
+        List<Order.Leg> legs = new ArrayList<>();
         for (Fields leg : body.objects("legs", Order.MAX_LEGS, LEG_FIELDS)) {
             String seller = leg.id("seller");
             long amount = leg.amount("amount");
@@ -78,12 +82,14 @@ public final class PaymentRoutes {
             if (fee + tax > amount) {
                 throw leg.invalid("amount", "must be at least fee plus tax");
             }
-            if (order.legOf(seller) >= 0) {
-                throw leg.invalid("seller", "has another leg in this checkout");
+            for (Order.Leg earlier : legs) {
+                if (earlier.seller().equals(seller)) {
+                    throw leg.invalid("seller", "has another leg in this checkout");
+                }
             }
-            order.legs().add(new Order.Leg(seller, new Split(amount, fee, tax)));
+            legs.add(new Order.Leg(seller, new Split(amount, fee, tax)));
         }
-        return order;
+        return legs;
     }
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
