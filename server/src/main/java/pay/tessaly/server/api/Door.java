@@ -13,11 +13,17 @@ final class Door {
     private static final double MIN_PER_MS = 2;
 
     /** What arrived during a pause of this length still gets in. */
-    private static final double BURST_MS = 300;
+    private static final double BURST_MS = 400;
+
+    /** A stall fills the queues as overload does. So this much of the usual traffic may overfill them, and then only a share of it. */
+    private static final double OVERFILL_MS = 600;
+
+    private static final double OVERFILL_SHARE = 0.05;
 
     private final Queues queues;
     private double averagePerMs;
     private double tokens = MIN_PER_MS * BURST_MS;
+    private double overfills;
     private long updatedMs;
 
     Door(Queues queues, long nowMs) {
@@ -37,9 +43,12 @@ final class Door {
             tokens = Math.min(allowedPerMs * BURST_MS, tokens + allowedPerMs * (nowMs - updatedMs));
             updatedMs = nowMs;
         }
-        if (queues.wereSlowLately(nowMs) && (tokens < 1 || queues.isFull(shard, shards))) {
+        boolean slow = queues.wereSlowLately(nowMs);
+        boolean overfilling = slow && queues.isFull(shard, shards);
+        if ((slow && tokens < 1) || (overfilling && overfills < 1)) {
             return false;
         }
+        overfills = Math.min(averagePerMs * OVERFILL_MS, overfills + (overfilling ? -1 : OVERFILL_SHARE));
         tokens = Math.max(0, tokens - 1);
         averagePerMs += 1 / AVERAGE_OVER_MS;
         return true;

@@ -42,6 +42,7 @@ public final class Exchange {
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
+    private boolean isNewWork;
     private boolean answered;
 
     Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log, Door door) {
@@ -116,18 +117,23 @@ public final class Exchange {
     /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */
     void requireRoomAt(Shard shard) {
         if (!door.admits(shard.id(), placement().shards(shard.kind()).size(), startedMs)) {
-            throw Problem.atCapacity();
+            throw Problem.of(Answer.overloaded(Answer.AT_CAPACITY));
         }
+        isNewWork = true;
     }
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
         long sentMs = lane.loop().nowMs();
         lane.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
-            door.queues().left(shard.id(), sentMs, lane.loop().nowMs());
+            if (isNewWork) {
+                door.queues().left(shard.id(), sentMs, lane.loop().nowMs());
+            }
             run(() -> then.accept(open(answer)));
         });
-        door.queues().entered(shard.id());
+        if (isNewWork) {
+            door.queues().entered(shard.id());
+        }
     }
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */

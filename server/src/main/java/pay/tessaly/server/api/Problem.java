@@ -34,10 +34,6 @@ public final class Problem extends RuntimeException {
         return new Problem(503, "unavailable", detail);
     }
 
-    static Problem atCapacity() {
-        return new Problem(429, "overloaded", "the cluster is at its capacity");
-    }
-
     static Problem alreadyPaid(String breakId) {
         return new Problem(
                 409,

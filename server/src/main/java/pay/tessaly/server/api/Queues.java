@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Counts the clients' writes that wait for each shard, over all of a node's lanes, and notices when one is slow. */
+/** Counts the new checkouts that wait for each shard, over all of a node's lanes, and notices when one is slow. */
 final class Queues {
     /** What a lane gets through in about 80 ms. */
     private static final int WAITING_PER_LANE = 250;

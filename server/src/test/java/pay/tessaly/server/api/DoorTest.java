@@ -26,10 +26,21 @@ class DoorTest {
 
     /** Returns how many get in. Each is saved at once. */
     private int offer(int perMs, int forMs) {
+        return offer(perMs, forMs, () -> {});
+    }
+
+    private int offerUnsaved(int perMs, int forMs) {
+        return offer(perMs, forMs, () -> queues.entered(1));
+    }
+
+    private int offer(int perMs, int forMs, Runnable onAdmitted) {
         int admitted = 0;
         for (long endMs = nowMs + forMs; nowMs < endMs; nowMs++) {
             for (int i = 0; i < perMs; i++) {
-                admitted += door.admits(1, SHARDS, nowMs) ? 1 : 0;
+                if (door.admits(1, SHARDS, nowMs)) {
+                    admitted++;
+                    onAdmitted.run();
+                }
             }
         }
         return admitted;
@@ -44,10 +55,14 @@ class DoorTest {
     @Test
     void afterASlowWriteEachShardTakesOneForEachThatLeaves() {
         saveOne(101);
-        assertThat(queueUntilShut(1)).isEqualTo(50);
-        queues.left(1, nowMs, nowMs);
+        int room = 50;
+        int overfill = room / 20;
+        assertThat(queueUntilShut(1)).isEqualTo(room + overfill);
+        for (int i = 0; i <= overfill; i++) {
+            queues.left(1, nowMs, nowMs);
+        }
         assertThat(queueUntilShut(1)).isEqualTo(1);
-        assertThat(queueUntilShut(2)).isEqualTo(50);
+        assertThat(queueUntilShut(2)).isBetween(room + overfill, room + overfill + 1);
     }
 
     @Test
@@ -55,7 +70,16 @@ class DoorTest {
         offer(4, 20_000);
         saveOne(101);
         assertThat(offer(4, 1000)).isEqualTo(4000);
-        assertThat(offer(40, 1000)).isBetween(5000, 8000);
+        assertThat(offer(40, 1000)).isBetween(5000, 8500);
+    }
+
+    @Test
+    void aStallMayOverfillAQueueWithWhatUsuallyArrivesInOneButOverloadMayNot() {
+        offer(4, 20_000);
+        saveOne(101);
+        assertThat(offerUnsaved(4, 500)).isEqualTo(2000);
+        assertThat(offerUnsaved(4, 500)).isLessThan(500);
+        assertThat(offerUnsaved(4, 500)).isZero();
     }
 
     @Test
