@@ -13,7 +13,10 @@ import pay.tessaly.cluster.host.Disk;
 /** A shard's archive as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements Archive {
     private static final int BLOCK_BYTES = 128 << 10;
-    private static final int USUAL_RECORD_BYTES = 448;
+    private static final int USUAL_RECORD_BYTES = 512;
+
+    /** Of a read that found its record cut short. */
+    private static final int GROWTH = 4;
 
     private record Block(long start, Encoder bytes) {}
 
@@ -69,8 +72,13 @@ final class History implements Archive {
     }
 
     private @Nullable Item tryRead(long position) {
-        Item item = HistoryFile.next(bytesAt(position, USUAL_RECORD_BYTES), position);
-        return item != null ? item : HistoryFile.next(bytesAt(position, HistoryFile.MAX_RECORD_BYTES), position);
+        Item item = null;
+        for (int bytes = USUAL_RECORD_BYTES;
+                item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
+                bytes *= GROWTH) {
+            item = HistoryFile.next(bytesAt(position, bytes), position);
+        }
+        return item;
     }
 
     @Override

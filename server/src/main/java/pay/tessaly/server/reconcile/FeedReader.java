@@ -1,6 +1,7 @@
 package pay.tessaly.server.reconcile;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class FeedReader {
     private static final long IDENTIFY_MS = 5000;
 
     /** Consecutive rows, by the id of the shard that they concern. */
-    private record Chunk(long lastSeq, Map<Integer, Encoder> byShard) {}
+    private record Chunk(long lastSeq, Map<Integer, byte[]> byShard) {}
 
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
     private static final class Page {
@@ -101,9 +102,9 @@ final class FeedReader {
         do {
             page = page(seq / PAGE_ROWS);
             for (Chunk chunk : page.chunks) {
-                Encoder own = chunk.byShard.get(shard);
+                byte[] own = chunk.byShard.get(shard);
                 if (chunk.lastSeq > seq && own != null) {
-                    rows.raw(own);
+                    rows.raw(own, 0, own.length);
                 }
             }
             seq = Math.max(seq, page.lastSeq);
@@ -189,7 +190,11 @@ final class FeedReader {
             WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
             lastSeq = row.seq();
         }
-        return new Chunk(lastSeq, byShard);
+        return new Chunk(
+                lastSeq,
+                byShard.entrySet().stream()
+                        .collect(
+                                toMap(Map.Entry::getKey, each -> each.getValue().toBytes())));
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
