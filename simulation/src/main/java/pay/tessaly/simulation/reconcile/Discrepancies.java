@@ -231,19 +231,44 @@ public final class Discrepancies implements Scenario {
         };
     }
 
-    /** Each leader reports its own shards. */
+    /** Each leader reports its own shards, so the scrapes add up only if no leader moved meanwhile. */
     private void checkMetrics(int openBreaks) {
-        double counted = 0;
-        double lagS = 0;
-        for (Machine machine : world.machines()) {
-            List<Reply> scraped = new ArrayList<>();
-            world.client().call(machine, "GET", "/metrics", "", scraped::add);
-            time.passUntil(() -> !scraped.isEmpty(), 60_000);
-            counted += gauge(scraped.getFirst(), "tpay_open_breaks");
-            lagS = Math.max(lagS, gauge(scraped.getFirst(), "tpay_reconciliation_lag_seconds"));
-        }
+        List<Reply> scraped;
+        List<String> leadersBefore;
+        int tries = 0;
+        do {
+            Violation.unless(tries++ < 10, "leaders keep moving at rest");
+            leadersBefore = shardsLed();
+            time.passMs(500);
+            scraped = scrapeAll();
+            time.passMs(500);
+        } while (!leadersBefore.equals(shardsLed()));
+        double counted = scraped.stream()
+                .mapToDouble(each -> gauge(each, "tpay_open_breaks"))
+                .sum();
+        double lagS = scraped.stream()
+                .mapToDouble(each -> gauge(each, "tpay_reconciliation_lag_seconds"))
+                .max()
+                .orElseThrow();
         Violation.unless(counted == openBreaks, "the metrics show %s of %s open breaks", counted, openBreaks);
         Violation.unless(lagS > 0 && lagS < 60, "the metrics show a lag of %s s at rest", lagS);
+    }
+
+    private List<String> shardsLed() {
+        return scrapeAll().stream()
+                .flatMap(each -> each.body().asString("").lines())
+                .filter(line -> line.startsWith("tpay_shards_led"))
+                .toList();
+    }
+
+    private List<Reply> scrapeAll() {
+        List<Reply> scraped = new ArrayList<>();
+        for (Machine machine : world.machines()) {
+            int before = scraped.size();
+            world.client().call(machine, "GET", "/metrics", "", scraped::add);
+            Violation.unless(time.passUntil(() -> scraped.size() > before, 60_000), "a scrape got no answer");
+        }
+        return scraped;
     }
 
     private static double gauge(Reply metrics, String name) {
