@@ -1,14 +1,17 @@
 package pay.tessaly.server.api;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.JournalPage;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /** One page of the whole journal. It takes from the ledger shards in turn, so that a busy one can't starve the rest. */
 public final class JournalExport {
@@ -18,13 +21,15 @@ public final class JournalExport {
     private static final int MAX_LIMIT = 10_000;
     private static final int DEFAULT_LIMIT = 100;
 
-    private record Found(int ledgerShard, JournalPage.Row row) {}
+    /** A page is read and written in steps of this many entries, so that payments on the same lanes get their turns. */
+    private static final int STEP_ENTRIES = 500;
 
     private final Exchange exchange;
-    private final int limit;
     private final long[] positions;
     private final ArrayDeque<Shard> unread = new ArrayDeque<>();
-    private final List<Found> found = new ArrayList<>();
+    private final ByteArrayBuilder body = new ByteArrayBuilder();
+    private final JsonGenerator json;
+    private int room;
     private int turn;
 
     private JournalExport(Exchange exchange) {
@@ -34,27 +39,35 @@ public final class JournalExport {
         Cursor cursor = Cursor.parse(target.parameter("after"), shards.size());
         int parts = target.whole("parts", 1, MAX_LIMIT, 1);
         int part = target.whole("part", 0, parts - 1, 0);
-        limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        room = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         positions = cursor.positions();
         turn = cursor.turn();
         IntStream.range(turn, turn + shards.size())
                 .mapToObj(each -> shards.get(each % shards.size()))
                 .filter(shard -> shard.index() % parts == part)
                 .forEach(unread::add);
+        json = Json.MAPPER.createGenerator(body).writeStartObject().writeArrayPropertyStart("entries");
     }
 
     private void readNext() {
-        Shard shard = unread.poll();
+        Shard shard = unread.peek();
         if (shard == null) {
             show(false);
             return;
         }
-        exchange.read(shard, new Query.JournalFrom(positions[shard.index()], limit - found.size()), answer -> {
+        exchange.read(shard, new Query.JournalFrom(positions[shard.index()], Math.min(room, STEP_ENTRIES)), answer -> {
             JournalPage page = JournalPage.read(answer);
-            page.rows().forEach(row -> found.add(new Found(shard.index(), row)));
+            for (JournalPage.Row row : page.rows()) {
+                Views.entry(shard.index(), row.position(), row.posted(), json.writeStartObject());
+                json.writeEndObject();
+            }
+            room -= page.rows().size();
             positions[shard.index()] = page.next();
             turn = (shard.index() + 1) % positions.length;
-            if (page.more()) {
+            if (!page.more()) {
+                unread.remove();
+            }
+            if (page.more() && room == 0) {
                 show(true);
             } else {
                 readNext();
@@ -63,13 +76,8 @@ public final class JournalExport {
     }
 
     private void show(boolean more) {
-        exchange.json(200, json -> {
-            Json.objects(
-                    json,
-                    "entries",
-                    found,
-                    each -> Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), json));
-            json.writeStringProperty("next", new Cursor(turn, positions).text()).writeBooleanProperty("more", more);
-        });
+        json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
+        json.writeBooleanProperty("more", more).writeEndObject().close();
+        exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
     }
 }
