@@ -57,21 +57,26 @@ public final class JournalExport {
         }
         exchange.read(shard, new Query.JournalFrom(positions[shard.index()], Math.min(room, STEP_ENTRIES)), answer -> {
             JournalPage page = JournalPage.read(answer);
-            for (JournalPage.Row row : page.rows()) {
-                Views.entry(shard.index(), row.position(), row.posted(), json.writeStartObject());
-                json.writeEndObject();
-            }
             room -= page.rows().size();
             positions[shard.index()] = page.next();
             turn = (shard.index() + 1) % positions.length;
             if (!page.more()) {
                 unread.remove();
             }
-            if (page.more() && room == 0) {
-                show(true);
-            } else {
+            boolean last = page.more() ? room == 0 : unread.isEmpty();
+            if (!last) {
                 readNext();
             }
+            // In a later task, so that the next read is on its way meanwhile.
+            exchange.resume(() -> {
+            for (JournalPage.Row row : page.rows()) {
+                Views.entry(shard.index(), row.position(), row.posted(), json.writeStartObject());
+                json.writeEndObject();
+            }
+                if (last) {
+                    show(page.more());
+                }
+            });
         });
     }
 
