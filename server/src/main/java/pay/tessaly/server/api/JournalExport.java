@@ -21,15 +21,17 @@ public final class JournalExport {
     private static final int MAX_LIMIT = 10_000;
     private static final int DEFAULT_LIMIT = 100;
 
-    /** A page is read and written in steps of this many entries, so that payments on the same lanes get their turns. */
-    private static final int STEP_ENTRIES = 500;
+    /** The largest page takes about 30 ms to write, so it leaves the lane to payments after each so many entries. */
+    private static final int ENTRIES_PER_TURN = 250;
+
+    private record Found(int ledgerShard, JournalPage.Row row) {}
 
     private final Exchange exchange;
+    private final int limit;
     private final long[] positions;
     private final ArrayDeque<Shard> unread = new ArrayDeque<>();
+    private final ArrayDeque<Found> found = new ArrayDeque<>();
     private final ByteArrayBuilder body = new ByteArrayBuilder();
-    private final JsonGenerator json;
-    private int room;
     private int turn;
 
     private JournalExport(Exchange exchange) {
@@ -39,50 +41,51 @@ public final class JournalExport {
         Cursor cursor = Cursor.parse(target.parameter("after"), shards.size());
         int parts = target.whole("parts", 1, MAX_LIMIT, 1);
         int part = target.whole("part", 0, parts - 1, 0);
-        room = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         positions = cursor.positions();
         turn = cursor.turn();
         IntStream.range(turn, turn + shards.size())
                 .mapToObj(each -> shards.get(each % shards.size()))
                 .filter(shard -> shard.index() % parts == part)
                 .forEach(unread::add);
-        json = Json.MAPPER.createGenerator(body).writeStartObject().writeArrayPropertyStart("entries");
     }
 
     private void readNext() {
-        Shard shard = unread.peek();
+        Shard shard = unread.poll();
         if (shard == null) {
             show(false);
             return;
         }
-        exchange.read(shard, new Query.JournalFrom(positions[shard.index()], Math.min(room, STEP_ENTRIES)), answer -> {
+        exchange.read(shard, new Query.JournalFrom(positions[shard.index()], limit - found.size()), answer -> {
             JournalPage page = JournalPage.read(answer);
-            room -= page.rows().size();
+            page.rows().forEach(row -> found.add(new Found(shard.index(), row)));
             positions[shard.index()] = page.next();
             turn = (shard.index() + 1) % positions.length;
-            if (!page.more()) {
-                unread.remove();
-            }
-            boolean last = page.more() ? room == 0 : unread.isEmpty();
-            if (!last) {
+            if (page.more()) {
+                show(true);
+            } else {
                 readNext();
             }
-            // In a later task, so that the next read is on its way meanwhile.
-            exchange.resume(() -> {
-            for (JournalPage.Row row : page.rows()) {
-                Views.entry(shard.index(), row.position(), row.posted(), json.writeStartObject());
-                json.writeEndObject();
-            }
-                if (last) {
-                    show(page.more());
-                }
-            });
         });
     }
 
     private void show(boolean more) {
-        json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
-        json.writeBooleanProperty("more", more).writeEndObject().close();
-        exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
+        writeSome(Json.MAPPER.createGenerator(body).writeStartObject().writeArrayPropertyStart("entries"), more);
+    }
+
+    private void writeSome(JsonGenerator json, boolean more) {
+        for (int left = Math.min(found.size(), ENTRIES_PER_TURN); left > 0; left--) {
+            Found each = found.remove();
+            Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), json.writeStartObject());
+            json.writeEndObject();
+        }
+        if (found.isEmpty()) {
+            json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
+            json.writeBooleanProperty("more", more).writeEndObject().close();
+            exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
+        } else {
+            // A timer, since a plain task would run before the lane looks at its sockets again.
+            exchange.lane().loop().schedule(0, () -> exchange.run(() -> writeSome(json, more)));
+        }
     }
 }
