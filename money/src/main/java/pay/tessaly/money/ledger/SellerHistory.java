@@ -22,6 +22,10 @@ public final class SellerHistory {
 
     /** How many entries were posted before this time. */
     public long countBefore(long timeMs) {
+        // The ends of a statement without dates need no search.
+        if (timeMs == Long.MIN_VALUE || timeMs == Long.MAX_VALUE) {
+            return timeMs < 0 ? 0 : size();
+        }
         long low = 0;
         long high = size() / Marker.EVERY;
         while (low < high) {
@@ -41,6 +45,9 @@ public final class SellerHistory {
 
     /** What the first {@code count} entries add up to. */
     public Totals totalsOf(long count) {
+        if (count == size()) {
+            return Totals.ofSeller().add(accounts.totals());
+        }
         long markers = count / Marker.EVERY;
         Totals totals = markers == 0 ? Totals.ofSeller() : marker(markers).totals();
         slice(markers * Marker.EVERY, count).forEach(each -> totals.post(each.entry()));
