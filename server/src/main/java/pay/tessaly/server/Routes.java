@@ -52,7 +52,7 @@ final class Routes {
         routes.addAll(TaxRoutes.ALL);
         routes.addAll(AdjustmentRoutes.ALL);
         routes.add(VerifyRoute.ROUTE);
-        routes.add(JournalExport.ROUTE);
+        routes.add(JournalExport.route());
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());
         routes.addAll(ConsoleRoutes.of(node, meters, sandbox));

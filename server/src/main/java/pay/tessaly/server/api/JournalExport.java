@@ -2,6 +2,7 @@ package pay.tessaly.server.api;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.http.Headers;
@@ -15,18 +16,22 @@ import tools.jackson.core.util.ByteArrayBuilder;
 
 /** One page of the whole journal. It takes from the ledger shards in turn, so that a busy one can't starve the rest. */
 public final class JournalExport {
-    public static final Route ROUTE =
-            new Route("GET", "/v1/journal", Route.Access.READ, exchange -> new JournalExport(exchange).readNext());
-
     private static final int MAX_LIMIT = 10_000;
     private static final int DEFAULT_LIMIT = 100;
 
-    /** The largest page takes about 30 ms to write, so it leaves the lane to payments after each so many entries. */
+    /** The largest page takes about 15 ms to write, so it leaves the lane to payments after each so many entries. */
     private static final int ENTRIES_PER_TURN = 250;
+
+    /**
+     * On one node. Further pages are written in one go, since the server's limit on unsent answers doesn't see a
+     * half-written one, and a burst of them would all end together and exceed it.
+     */
+    private static final int MAX_PAUSED_PAGES = 16;
 
     private record Found(int ledgerShard, JournalPage.Row row) {}
 
     private final Exchange exchange;
+    private final Semaphore pauses;
     private final int limit;
     private final long[] positions;
     private final ArrayDeque<Shard> unread = new ArrayDeque<>();
@@ -34,7 +39,8 @@ public final class JournalExport {
     private final ByteArrayBuilder body = new ByteArrayBuilder();
     private int turn;
 
-    private JournalExport(Exchange exchange) {
+    private JournalExport(Exchange exchange, Semaphore pauses) {
+        this.pauses = pauses;
         this.exchange = exchange;
         Target target = exchange.target();
         List<Shard> shards = exchange.placement().shards(Kinds.LEDGER);
@@ -48,6 +54,13 @@ public final class JournalExport {
                 .mapToObj(each -> shards.get(each % shards.size()))
                 .filter(shard -> shard.index() % parts == part)
                 .forEach(unread::add);
+    }
+
+    /** Each node needs its own. */
+    public static Route route() {
+        Semaphore pauses = new Semaphore(MAX_PAUSED_PAGES);
+        return new Route(
+                "GET", "/v1/journal", Route.Access.READ, exchange -> new JournalExport(exchange, pauses).readNext());
     }
 
     private void readNext() {
@@ -74,18 +87,21 @@ public final class JournalExport {
     }
 
     private void writeSome(JsonGenerator json, boolean more) {
-        for (int left = Math.min(found.size(), ENTRIES_PER_TURN); left > 0; left--) {
+        for (int written = 1; !found.isEmpty(); written++) {
             Found each = found.remove();
             Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), json.writeStartObject());
             json.writeEndObject();
+            if (written == ENTRIES_PER_TURN && pauses.tryAcquire()) {
+                // A timer, since a plain task would run before the lane looks at its sockets again.
+                exchange.lane().loop().schedule(0, () -> {
+                    pauses.release();
+                    exchange.run(() -> writeSome(json, more));
+                });
+                return;
+            }
         }
-        if (found.isEmpty()) {
-            json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
-            json.writeBooleanProperty("more", more).writeEndObject().close();
-            exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
-        } else {
-            // A timer, since a plain task would run before the lane looks at its sockets again.
-            exchange.lane().loop().schedule(0, () -> exchange.run(() -> writeSome(json, more)));
-        }
+        json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
+        json.writeBooleanProperty("more", more).writeEndObject().close();
+        exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
     }
 }
