@@ -98,6 +98,25 @@ class StatementTest {
     }
 
     @Test
+    void theClosingTotalsAreThoseOfAllEntriesOfAnyKindAndStaySo() {
+        List<EntryKind> kinds = EntryKind.ALL.stream()
+                .filter(kind -> kind != EntryKind.ADJUSTMENT)
+                .toList();
+        Journal journal = desk.ledger().journal();
+        Totals sum = Totals.ofSeller();
+        for (int count = 0; count < 3 * Marker.EVERY; count++) {
+            Totals closing = journal.history("s", "USD").totalsOf(count);
+            Split split = Split.whole(Long.MAX_VALUE / 8 + count);
+            Entry entry = new Entry(kinds.get(count % kinds.size()), "s", "USD", split, "", "t", "op");
+            journal.post(entry, desk.nowMs);
+
+            assertThat(closing.toBytes()).isEqualTo(sum.toBytes());
+            assertThat(journal.history("s", "USD").totalsOf(count).toBytes()).isEqualTo(sum.toBytes());
+            sum.post(entry);
+        }
+    }
+
+    @Test
     void laterEntriesDontChangeAStatementThatIsBeingRead() {
         sell(100);
         Statement first = page(query(ALL_TIME, Span.UNSET, Span.UNSET, 60, false));
