@@ -2,8 +2,8 @@ package pay.tessaly.money.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.base.Archive;
 
 /** One seller's entries in one currency, numbered from 0 in the order posted. */
@@ -26,6 +26,19 @@ public final class SellerHistory {
         if (timeMs == Long.MIN_VALUE || timeMs == Long.MAX_VALUE) {
             return timeMs < 0 ? 0 : size();
         }
+        long first = markersBefore(timeMs) * Marker.EVERY;
+        return first
+                + newestFirst(first, Math.min(size(), first + Marker.EVERY))
+                        .filter(each -> each.posted().postedAtMs() < timeMs)
+                        .count();
+    }
+
+    /** At least {@link #countBefore}, and at most one marker further. It reads no entry, and is where a walk can start. */
+    public long roundedCountBefore(long timeMs) {
+        return Math.min(size(), (markersBefore(timeMs) + 1) * Marker.EVERY);
+    }
+
+    private long markersBefore(long timeMs) {
         long low = 0;
         long high = size() / Marker.EVERY;
         while (low < high) {
@@ -36,11 +49,7 @@ public final class SellerHistory {
                 high = middle - 1;
             }
         }
-        long first = low * Marker.EVERY;
-        return first
-                + slice(first, Math.min(size(), first + Marker.EVERY)).stream()
-                        .filter(each -> each.posted().postedAtMs() < timeMs)
-                        .count();
+        return low;
     }
 
     /** What the first {@code count} entries add up to. */
@@ -54,23 +63,26 @@ public final class SellerHistory {
         return totals;
     }
 
-    /** The entries from number {@code from} to just before {@code to}, found by walking back from the next marker. */
+    /** The entries from number {@code from} to just before {@code to}. */
     public List<PlacedEntry> slice(long from, long to) {
-        List<PlacedEntry> found = new ArrayList<>();
-        if (from < to) {
-            long above = Math.ceilDiv(to, Marker.EVERY);
-            long count = Math.min(above * Marker.EVERY, size());
-            long position =
-                    count == size() ? accounts.lastPosition() : marker(above).position();
-            for (; count > from; count--) {
-                PlacedEntry each = PlacedEntry.at(archive, position);
-                if (count <= to) {
-                    found.add(each);
-                }
-                position -= each.posted().backBytes();
-            }
+        return newestFirst(from, to).toList().reversed();
+    }
+
+    /** The same entries, found by walking back from the next marker. It reads only as far as it is consumed. */
+    public Stream<PlacedEntry> newestFirst(long from, long to) {
+        if (from >= to) {
+            return Stream.empty();
         }
-        return found.reversed();
+        long above = Math.ceilDiv(to, Marker.EVERY);
+        long count = Math.min(above * Marker.EVERY, size());
+        long position =
+                count == size() ? accounts.lastPosition() : marker(above).position();
+        return Stream.iterate(
+                        PlacedEntry.at(archive, position),
+                        each -> PlacedEntry.at(
+                                archive, each.position() - each.posted().backBytes()))
+                .limit(count - from)
+                .skip(count - to);
     }
 
     private Marker marker(long number) {

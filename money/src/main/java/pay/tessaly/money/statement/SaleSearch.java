@@ -1,6 +1,7 @@
 package pay.tessaly.money.statement;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -16,24 +17,29 @@ import pay.tessaly.money.ledger.SellerHistory;
  * @param found the sale, or nothing
  */
 public record SaleSearch(List<PlacedEntry> found, Span searched, boolean isOver) implements Encodable {
-    private static final int FIRST_STEP_ENTRIES = 32;
+    private static final int FIRST_STEP_ENTRIES = 128;
     private static final int MAX_STEP_ENTRIES = 512;
 
     static SaleSearch step(SellerHistory history, LedgerQuery.Sale query) {
         Span before = query.searched();
         if (before.equals(Span.UNSET)) {
-            long start = history.countBefore(query.nearMs());
+            long start = history.roundedCountBefore(query.nearMs() + 1);
             before = new Span(start, start);
         }
         long step = Math.clamp(before.size(), FIRST_STEP_ENTRIES, MAX_STEP_ENTRIES);
         Span after = new Span(Math.max(0, before.from() - step), Math.min(history.size(), before.to() + step));
-        List<PlacedEntry> found = Stream.concat(
-                        history.slice(after.from(), before.from()).stream(),
-                        history.slice(before.to(), after.to()).stream())
-                .filter(each -> each.entry().kind() == EntryKind.SALE
+        // A sale is posted just before its checkout completes, so the later entries are seldom read.
+        Optional<PlacedEntry> sale = find(history.newestFirst(after.from(), before.from()), query);
+        if (sale.isEmpty()) {
+            sale = find(history.newestFirst(before.to(), after.to()), query);
+        }
+        return new SaleSearch(sale.stream().toList(), after, sale.isPresent() || after.size() == history.size());
+    }
+
+    private static Optional<PlacedEntry> find(Stream<PlacedEntry> entries, LedgerQuery.Sale query) {
+        return entries.filter(each -> each.entry().kind() == EntryKind.SALE
                         && each.entry().checkout().equals(query.checkout()))
-                .toList();
-        return new SaleSearch(found, after, !found.isEmpty() || after.size() == history.size());
+                .findFirst();
     }
 
     @Override

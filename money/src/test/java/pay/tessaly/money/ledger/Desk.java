@@ -27,6 +27,7 @@ public final class Desk implements Archive, Effects {
     public final List<GatewayCall> calls = new ArrayList<>();
     public long nowMs = 1_800_000_000_000L;
     final NavigableMap<Long, Kept> records = new TreeMap<>();
+    long reads;
     private final Map<String, Long> positions = new HashMap<>();
     private long end = 1;
     private @Nullable Ledger ledger;
@@ -86,6 +87,7 @@ public final class Desk implements Archive, Effects {
 
     @Override
     public Item read(long position) {
+        reads++;
         Kept kept = requireNonNull(records.get(position));
         return new Item(position, position + kept.bytes.length + 1, kept.kind, kept.key, new Decoder(kept.bytes));
     }

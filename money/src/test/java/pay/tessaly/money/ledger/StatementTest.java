@@ -144,15 +144,31 @@ class StatementTest {
     @ValueSource(longs = {-DAY_MS, -50, 0, 50, DAY_MS})
     void aSaleIsFoundHoweverTheClocksDiffer(long skewMs) {
         sell(3000);
-        for (int number : List.of(0, 1500, 2999)) {
-            SaleSearch search = new SaleSearch(List.of(), Span.UNSET, false);
-            while (!search.isOver()) {
-                var query = new LedgerQuery.Sale(
-                        "c" + number, "s", "USD", sales.get(number).atMs + skewMs, search.searched());
-                search = SaleSearch.read(Desk.open(query.answer(desk.ledger())));
-            }
-            assertThat(search.found()).extracting(PlacedEntry::position).containsExactly(sales.get(number).position);
+        for (int number : List.of(0, 63, 64, 127, 128, 1500, 2943, 2944, 2999)) {
+            assertThat(findSale("c" + number, sales.get(number).atMs + skewMs))
+                    .containsExactly(sales.get(number).position);
         }
+        assertThat(findSale("none", latestMs + skewMs)).isEmpty();
+    }
+
+    /** Each read may go to the disk, on a lane that payments share. */
+    @Test
+    void aSaleIsFoundInFewReads() {
+        sell(3000);
+        desk.reads = 0;
+        for (int number = 0; number < sales.size(); number++) {
+            assertThat(findSale("c" + number, sales.get(number).atMs)).containsExactly(sales.get(number).position);
+        }
+        assertThat(desk.reads / sales.size()).isLessThan(Marker.EVERY);
+    }
+
+    private List<Long> findSale(String checkout, long nearMs) {
+        SaleSearch search = new SaleSearch(List.of(), Span.UNSET, false);
+        while (!search.isOver()) {
+            var query = new LedgerQuery.Sale(checkout, "s", "USD", nearMs, search.searched());
+            search = SaleSearch.read(Desk.open(query.answer(desk.ledger())));
+        }
+        return search.found().stream().map(PlacedEntry::position).toList();
     }
 
     @Test
