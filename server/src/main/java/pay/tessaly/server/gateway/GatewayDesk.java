@@ -148,7 +148,7 @@ public final class GatewayDesk {
             limit.onThrottled(loop.nowMs());
         } else if (sighting == Sighting.Nothing.NO_ANSWER) {
             troubleUntilMs = loop.nowMs() + TROUBLE_MS;
-        } else if (limit.isOn()) {
+        } else if (limit.isOn() && sighting != Sighting.Nothing.STILL_RUNNING) {
             limit.onAnswered(loop.nowMs());
         }
     }

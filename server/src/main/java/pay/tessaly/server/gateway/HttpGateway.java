@@ -147,6 +147,7 @@ public final class HttpGateway implements Gateway {
         try {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
+                case 409 -> Sighting.Nothing.STILL_RUNNING;
                 case 429, 503 -> Sighting.Nothing.THROTTLED;
                 case 500 -> method.equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {

@@ -185,7 +185,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
                 onNotFound();
             }
             case Sighting.Nothing.THROTTLED -> retry(0);
-            case Sighting.Nothing.NO_ANSWER -> {
+            case Sighting.Nothing.STILL_RUNNING, Sighting.Nothing.NO_ANSWER -> {
                 markUnknown();
                 retry(0);
             }

@@ -26,6 +26,8 @@ public sealed interface Sighting {
         REFERENCE_TAKEN,
         /** The gateway is over its capacity. */
         THROTTLED,
+        /** An earlier request with this key is still running, as one of the last leader's may be. */
+        STILL_RUNNING,
         /** No answer, or one that says nothing. */
         NO_ANSWER
     }
@@ -42,7 +44,7 @@ public sealed interface Sighting {
             case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
             case Nothing.REJECTED, Nothing.REFERENCE_TAKEN -> Meters.CallResult.REJECTED;
             case Nothing.THROTTLED -> Meters.CallResult.THROTTLED;
-            case Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
+            case Nothing.STILL_RUNNING, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
         };
     }
 }
