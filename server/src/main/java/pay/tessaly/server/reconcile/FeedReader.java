@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ final class FeedReader {
     private final Settlements settlements;
     private final Executor sorter;
     private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
+    private final TreeSet<Long> wantedPages = new TreeSet<>();
+
     private @Nullable String feed;
     private long identifiedMs;
     private long identifyDueMs = Long.MIN_VALUE;
@@ -109,8 +114,11 @@ final class FeedReader {
             }
             seq = Math.max(seq, page.lastSeq);
         } while (seq == page.fullSeq && rows.size() < MAX_SLICE_BYTES);
-        for (int ahead = 0; ahead < pagesAhead && pagesInFlight < MAX_PAGES_IN_FLIGHT; ahead++) {
-            fill(page(seq / PAGE_ROWS + ahead), nowMs);
+        for (int ahead = 0; ahead < pagesAhead; ahead++) {
+            wantedPages.add(seq / PAGE_ROWS + ahead);
+        }
+        while (pagesInFlight < MAX_PAGES_IN_FLIGHT && !wantedPages.isEmpty()) {
+            fill(page(wantedPages.removeFirst()), nowMs);
         }
         boolean atEnd = page.read && page.lastSeq < page.fullSeq;
         return new FeedSlice(feed, seq, rows.toBytes(), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
@@ -130,6 +138,7 @@ final class FeedReader {
                     String first = rows.hasNext() ? rows.next().movement().id() : "";
                     if (!first.equals(feed)) {
                         pages.clear();
+                        wantedPages.clear();
                     }
                     feed = first;
                     identifiedMs = nowMs;

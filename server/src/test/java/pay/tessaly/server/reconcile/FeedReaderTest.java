@@ -3,23 +3,39 @@ package pay.tessaly.server.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Mail;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.server.gateway.Settlements;
+import pay.tessaly.server.shard.Kinds;
 
 class FeedReaderTest {
     private static final int SHARDS = 40;
 
-    private static final class StillLoop implements Loop {
+    private static final long ROWS_PER_MS = 90;
+    private static final long LATENCY_MS = 550;
+
+    private record Reply(long dueMs, Runnable send) {}
+
+    private long nowMs;
+
+    private final class SteppedLoop implements Loop {
         @Override
         public void execute(Runnable task) {
             task.run();
@@ -30,7 +46,7 @@ class FeedReaderTest {
 
         @Override
         public long nowMs() {
-            return 0;
+            return nowMs;
         }
 
         @Override
@@ -46,19 +62,35 @@ class FeedReaderTest {
 
     private final ArrayDeque<Consumer<String>> unanswered = new ArrayDeque<>();
 
-    private FeedReader readerOfSilentGateway() {
-        Loop loop = new StillLoop();
+    private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+
+    private static Iterator<Settlements.Row> row(long seq) {
+        return List.of(new Settlements.Row(seq, new Movement("op", Movement.Type.CAPTURE, "USD", 1, ""), ""))
+                .iterator();
+    }
+
+    private FeedReader readerOf(Settlements pages) {
+        Loop loop = new SteppedLoop();
         View view = new View();
+        view.adopt(new Placement(
+                1, 1, true, List.of(), List.of(new Shard(0, Kinds.CHECKOUT, 0, List.of(), 0, null)), Map.of()));
         Mail mail = new Mail(loop, view, (_, _) -> {});
-        var first = new Settlements.Row(1, new Movement("op", Movement.Type.CAPTURE, "USD", 1, ""), "");
-        Settlements feed = (_, limit, then, failed) -> {
-            if (limit == 1) {
-                then.accept(List.of(first).iterator());
+        Settlements feed = (afterSeq, limit, then, failed) -> {
+            if (afterSeq == 0 && limit == 1) {
+                then.accept(row(1));
             } else {
-                unanswered.add(failed);
+                pages.read(afterSeq, limit, then, failed);
             }
         };
         return new FeedReader(new Lane(0, loop, mail, new Router(0, loop, mail, view), view), feed, Runnable::run);
+    }
+
+    /** The sale's feed. A page holds only its last row. */
+    private FeedReader readerOfBusyGateway() {
+        return readerOf((afterSeq, limit, then, _) -> replies.add(new Reply(nowMs + LATENCY_MS, () -> {
+            long lastSeq = Math.min(afterSeq + limit, nowMs * ROWS_PER_MS);
+            then.accept(lastSeq > afterSeq ? row(lastSeq) : Collections.emptyIterator());
+        })));
     }
 
     private static void askFromFarApart(FeedReader reader) {
@@ -67,9 +99,34 @@ class FeedReaderTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 15", "2, 25", "15, 15", "10, 40"})
+    void shardsCatchUpWithABusyFeedFromWhereverAFailoverLeftThem(int leastBehindS, int mostBehindS) {
+        nowMs = 100_000;
+        FeedReader reader = readerOfBusyGateway();
+        long[] seqs = new long[SHARDS];
+        Arrays.setAll(seqs, shard -> (nowMs - 1000L * (shard % 3 == 2 ? mostBehindS : leastBehindS)) * ROWS_PER_MS);
+        long[] dueMs = new long[SHARDS];
+        for (; nowMs < 190_000; nowMs += 10) {
+            while (!replies.isEmpty() && replies.element().dueMs <= nowMs) {
+                replies.remove().send.run();
+            }
+            for (int shard = 0; shard < SHARDS; shard++) {
+                if (nowMs >= dueMs[shard]) {
+                    FeedSlice slice = reader.slice(shard, seqs[shard]);
+                    seqs[shard] = slice.lastSeq();
+                    dueMs[shard] = nowMs + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? 100 : 500);
+                }
+            }
+        }
+        assertThat(nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
+                .as("ms behind")
+                .isLessThan(3000);
+    }
+
     @Test
     void shardsThatAreFarApartShareAFewCalls() {
-        FeedReader reader = readerOfSilentGateway();
+        FeedReader reader = readerOf((_, _, _, failed) -> unanswered.add(failed));
         askFromFarApart(reader);
         assertThat(unanswered).hasSize(FeedReader.MAX_PAGES_IN_FLIGHT);
 
