@@ -15,7 +15,8 @@ import pay.tessaly.cluster.host.Disk;
  *
  * <p>A segment that nobody needs is renamed and written over, since syncing a file that doesn't grow takes half the
  * time. Its old records don't count, because checksums are salted with the segment's number. Its length says nothing
- * either, so each segment starts by saying where the one before it ended.
+ * either, so each segment starts by saying where the one before it ended. Until there are such files, a
+ * quiet log grows its file by many zeros at once, which read as the end.
  */
 final class Segments {
     private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
@@ -23,6 +24,9 @@ final class Segments {
     private static final int OFFSET_BITS = 32;
     private static final int MAX_SPARE = 4;
     private static final long NOTHING = -1;
+    private static final int PAGE_BYTES = 4096;
+    private static final int MAX_PADDING_BYTES = 16 * PAGE_BYTES;
+    private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
     /** Takes the records that were found at start. */
     interface Reader {
@@ -30,11 +34,14 @@ final class Segments {
     }
 
     private final Disk disk;
+    private final int paddingBytes;
     private final ArrayDeque<Long> onDisk = new ArrayDeque<>();
     private Disk.@Nullable File current;
+    private long currentBytes;
 
-    Segments(Disk disk) {
+    Segments(Disk disk, int segmentBytes) {
         this.disk = disk;
+        paddingBytes = Math.min(MAX_PADDING_BYTES, segmentBytes / 16);
     }
 
     /**
@@ -108,6 +115,7 @@ final class Segments {
             disk.rename(name(onDisk.remove()), name(segment));
         }
         current = disk.open(name(segment));
+        currentBytes = current.size();
         onDisk.add(segment);
     }
 
@@ -115,7 +123,20 @@ final class Segments {
     void write(long position, Encoder bytes) {
         Disk.File file = requireNonNull(current);
         file.write(offsetOf(position), bytes.array(), bytes.size());
+        long end = offsetOf(position) + bytes.size();
+        // A busy log's writes would use up the padding at once, and so only be written twice.
+        if (end > currentBytes && bytes.size() < PAGE_BYTES) {
+            currentBytes = end + paddingBytes;
+            pad(file, end, currentBytes);
+        }
         file.sync();
+    }
+
+    /** A page at a time, because Linux caches a large write as one piece, and each later sync would handle all of it. */
+    private static void pad(Disk.File file, long from, long to) {
+        for (long offset = from; offset < to; offset += PAGE_BYTES) {
+            file.write(offset, ZEROS, (int) Math.min(PAGE_BYTES, to - offset));
+        }
     }
 
     private static String name(long segment) {

@@ -43,7 +43,7 @@ final class Wal {
     Wal(Disk disk, Executor writer, int segmentBytes, List<Long> checkpoints, Segments.Reader reader) {
         this.writer = writer;
         this.segmentBytes = segmentBytes;
-        segments = new Segments(disk);
+        segments = new Segments(disk, segmentBytes);
         lastRecordEnd = segments.recover(segmentOf(checkpoints.stream().reduce(Long.MAX_VALUE, Math::min)), reader);
         end = startOf(1
                 + Math.max(segments.last(), segmentOf(checkpoints.stream().reduce(0L, Math::max))));
