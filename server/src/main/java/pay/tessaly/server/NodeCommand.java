@@ -21,6 +21,7 @@ import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.io.Workers;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.store.Format;
@@ -80,13 +81,14 @@ public final class NodeCommand implements Callable<Integer> {
         EventLoopGroup group = EventLoops.create("lane", options.loops);
         List<EventLoop> loops = new ArrayList<>();
         group.forEach(loop -> loops.add((EventLoop) loop));
+        loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));
         PeerNetwork network = new PeerNetwork(
                 loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), peerTls);
         Host host = new Host(
                 loops.stream().<Loop>map(NettyLoop::new).toList(),
                 network,
                 new FileDisk(options.data),
-                Workers.serial("log"),
+                Workers.prompt("log"),
                 () -> Workers.yielding("shard"));
         Server server = new Server(
                 config,
