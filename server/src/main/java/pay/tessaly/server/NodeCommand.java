@@ -109,6 +109,7 @@ public final class NodeCommand implements Callable<Integer> {
         network.listen(group, listen, server.node()::receive);
         HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();
+        Scheduling.lowerCompilers();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",
                 options.name,

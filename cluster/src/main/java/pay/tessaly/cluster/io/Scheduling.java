@@ -4,17 +4,30 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Tells Linux how to schedule the calling thread, since the JVM ignores thread priorities there. Needs no privilege. */
+/** Tells Linux how to schedule a node's threads, since the JVM ignores thread priorities there. Needs no privilege. */
 public final class Scheduling {
+    private static final Logger LOG = LoggerFactory.getLogger(Scheduling.class);
     private static final int NICE = 8;
-    private static final int MAX_CROWDED_CORES = 2;
+    private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
+
+    /** A quarter of a core that a lane keeps busy. With much less, a node that starts under load would stay cold. */
+    private static final int COMPILER_NICE = 5;
+
+    private static final int PRIO_PROCESS = 0;
     private static final long SHORTEST_SLICE_NS = 100_000;
 
     /** The numbers of two system calls that most C libraries have no function for. */
@@ -31,19 +44,19 @@ public final class Scheduling {
 
     private Scheduling() {}
 
-    /** Lets other threads have most of a contended core. */
+    /** Makes the calling thread leave most of a contended core to others. */
     static void lowerPriority() {
         call("nice", FunctionDescriptor.ofVoid(JAVA_INT), NICE);
     }
 
     /**
-     * On a node with no core to spare, lets this thread take the core when it wakes, where it would wait out the
-     * compiler's time slice of some milliseconds. Its share of the CPU stays the same, so the compiler can't starve.
+     * On a node with no core to spare, lets the calling thread take the core when it wakes, where it would wait out the
+     * compiler's time slice of some milliseconds. Its share of the CPU stays the same.
      * It is only a hint: Linux before 6.12 ignores it, and a sandbox may refuse it.
      */
     public static void wakePromptly() {
         AttributeCalls calls = CALLS_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
-        if (calls == null || Runtime.getRuntime().availableProcessors() > MAX_CROWDED_CORES) {
+        if (calls == null || !NO_SPARE_CORE) {
             return;
         }
         FunctionDescriptor syscall = FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
@@ -53,6 +66,27 @@ public final class Scheduling {
             attributes.set(JAVA_LONG, FLAGS_OFFSET, NOT_INHERITED);
             attributes.set(JAVA_LONG, SLICE_OFFSET, SHORTEST_SLICE_NS);
             call("syscall", syscall, calls.set, 0L, attributes, 0L, 0L);
+        }
+    }
+
+    /**
+     * On a node with no core to spare, puts the JVM's compilers behind the lanes. The JVM's own option for this warns
+     * at each start unless it runs as root.
+     */
+    public static void lowerCompilers() {
+        if (!NO_SPARE_CORE) {
+            return;
+        }
+        FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (Files.readString(thread.resolve("comm")).contains(" CompilerThre")) {
+                    int id = Integer.parseInt(String.valueOf(thread.getFileName()));
+                    call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
+                }
+            }
+        } catch (IOException | DirectoryIteratorException failure) {
+            LOG.warn("the compiler keeps its usual priority: {}", failure.toString());
         }
     }
 
