@@ -8,13 +8,10 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Mail;
@@ -22,6 +19,7 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.server.SteppedLoop;
 import pay.tessaly.server.gateway.Settlements;
 import pay.tessaly.server.shard.Kinds;
 
@@ -33,32 +31,7 @@ class FeedReaderTest {
 
     private record Reply(long dueMs, Runnable send) {}
 
-    private long nowMs;
-
-    private final class SteppedLoop implements Loop {
-        @Override
-        public void execute(Runnable task) {
-            task.run();
-        }
-
-        @Override
-        public void schedule(long delayMs, Runnable task) {}
-
-        @Override
-        public long nowMs() {
-            return nowMs;
-        }
-
-        @Override
-        public long wallMs() {
-            return 0;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return new Random(1);
-        }
-    }
+    private final SteppedLoop loop = new SteppedLoop();
 
     private final ArrayDeque<Consumer<String>> unanswered = new ArrayDeque<>();
 
@@ -70,7 +43,6 @@ class FeedReaderTest {
     }
 
     private FeedReader readerOf(Settlements pages) {
-        Loop loop = new SteppedLoop();
         View view = new View();
         view.adopt(new Placement(
                 1, 1, true, List.of(), List.of(new Shard(0, Kinds.CHECKOUT, 0, List.of(), 0, null)), Map.of()));
@@ -87,8 +59,8 @@ class FeedReaderTest {
 
     /** The sale's feed. A page holds only its last row. */
     private FeedReader readerOfBusyGateway() {
-        return readerOf((afterSeq, limit, then, _) -> replies.add(new Reply(nowMs + LATENCY_MS, () -> {
-            long lastSeq = Math.min(afterSeq + limit, nowMs * ROWS_PER_MS);
+        return readerOf((afterSeq, limit, then, _) -> replies.add(new Reply(loop.nowMs + LATENCY_MS, () -> {
+            long lastSeq = Math.min(afterSeq + limit, loop.nowMs * ROWS_PER_MS);
             then.accept(lastSeq > afterSeq ? row(lastSeq) : Collections.emptyIterator());
         })));
     }
@@ -102,24 +74,25 @@ class FeedReaderTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 15", "2, 25", "15, 15", "10, 40"})
     void shardsCatchUpWithABusyFeedFromWhereverAFailoverLeftThem(int leastBehindS, int mostBehindS) {
-        nowMs = 100_000;
+        loop.nowMs = 100_000;
         FeedReader reader = readerOfBusyGateway();
         long[] seqs = new long[SHARDS];
-        Arrays.setAll(seqs, shard -> (nowMs - 1000L * (shard % 3 == 2 ? mostBehindS : leastBehindS)) * ROWS_PER_MS);
+        Arrays.setAll(
+                seqs, shard -> (loop.nowMs - 1000L * (shard % 3 == 2 ? mostBehindS : leastBehindS)) * ROWS_PER_MS);
         long[] dueMs = new long[SHARDS];
-        for (; nowMs < 190_000; nowMs += 10) {
-            while (!replies.isEmpty() && replies.element().dueMs <= nowMs) {
+        for (; loop.nowMs < 190_000; loop.nowMs += 10) {
+            while (!replies.isEmpty() && replies.element().dueMs <= loop.nowMs) {
                 replies.remove().send.run();
             }
             for (int shard = 0; shard < SHARDS; shard++) {
-                if (nowMs >= dueMs[shard]) {
+                if (loop.nowMs >= dueMs[shard]) {
                     FeedSlice slice = reader.slice(shard, seqs[shard]);
                     seqs[shard] = slice.lastSeq();
-                    dueMs[shard] = nowMs + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? 100 : 500);
+                    dueMs[shard] = loop.nowMs + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? 100 : 500);
                 }
             }
         }
-        assertThat(nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
+        assertThat(loop.nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
                 .as("ms behind")
                 .isLessThan(3000);
     }

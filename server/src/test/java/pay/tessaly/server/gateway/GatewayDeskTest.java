@@ -1,0 +1,71 @@
+package pay.tessaly.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.SteppedLoop;
+import pay.tessaly.server.metrics.Meters;
+
+class GatewayDeskTest {
+    private static final class SureLeader implements Leader {
+        @Override
+        public void propose(Encodable command) {}
+
+        @Override
+        public boolean holdsLease() {
+            return true;
+        }
+
+        @Override
+        public long backlogMs() {
+            return 0;
+        }
+
+        @Override
+        public boolean isDiskNearlyFull() {
+            return false;
+        }
+
+        @Override
+        public void later(long delayMs, Runnable task) {}
+
+        @Override
+        public byte[] image() {
+            return new byte[0];
+        }
+    }
+
+    /** A lane that has settled nothing yet, and whose hundred calls all got this status. */
+    private static @Nullable String whyFullAfter(int status) {
+        Loop loop = new SteppedLoop();
+        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
+        var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"));
+        var desk = new GatewayDesk(loop, gateway, () -> 86_400_000, new Meters(loop));
+        var driver = new Driver(desk, loop, new SureLeader(), OptionalLong::empty, _ -> {});
+        for (int i = 0; i < 100; i++) {
+            driver.start(new GatewayCall(
+                    new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
+        }
+        return desk.whyFull();
+    }
+
+    @Test
+    void unansweredCallsStopNewWork() {
+        assertThat(whyFullAfter(0)).contains("isn't answering");
+    }
+
+    @Test
+    void callsThatTheLastLeaderStillHasRunningDoNot() {
+        assertThat(whyFullAfter(409)).isNull();
+    }
+}
