@@ -61,4 +61,18 @@ rule damps that: after a slow write, a lane's intake may be only a quarter above
 | **250, and a gradual rise** (e7e3e9a) | not read | 53,800 | 266 / 392 ms |
 
 The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own
-request. And a stall of 200 ms at peak now turns some checkouts away, to come back a second later, where they would have waited.
+request.
+
+## A stall is not overload
+
+With those rules, a stall of 200 ms at peak turned checkouts away, to come back a second later, where they would have waited. Once
+1% were, the p99 went from about 300 ms to 2,500 ([speed](speed.md#10-fewer-objects-for-each-open-call-and-a-warm-node-sooner-e1e07db-to-b0450a5)).
+A full queue can't tell the two apart, but time can: a stall ends. So a lane saves up 5% of what it lets in, up to 600 ms of its traffic,
+and may overfill the queues by that much. Lasting overload spends it at once. The leader's own limit went from 150 to 500 ms, since
+the door now acts first.
+
+Overload is still held. On six cores, `spike.json` at 20,000 offered 60,000 a second; 32,800 completed, with submit p99 137 ms (one run, *busy*).
+
+**A 409 is not silence.** The rule for a silent gateway counted any call without an outcome. A lane that had just gained leaders replayed
+their running calls, got 409, and had no recent rate of its own, so it refused checkouts for a second or two after each hand-over.
+In `sale-node-down.json` that was about 4,000 refusals with every node up and the gateway healthy, and none once a 409 stopped counting.

@@ -179,17 +179,73 @@ because each round starts with cold caches.
 
 That is 17 us more for a checkout over three replicas, before any deep compaction. [The seller index](seller-index.md) has its own comparison.
 
+## 10. Fewer objects for each open call, and a warm node sooner (e1e07db to b0450a5)
+
+On a slow day of the host, the sale at 25,000 missed by a wide margin, and each pause took 35 to 40 ms. The collector's log and a
+class histogram gave the price: 170 to 250 ns for each object that survives, whatever its size. An open gateway call was a
+dozen of them. And the optimising compiler still took 1.5 of the 12 cores as the measured window began.
+
+Single runs of 52 s at 25,000, *busy*, with 38 to 120 s stolen in the first three:
+
+| | Added p50 / p99 | Median pause |
+| --- | --- | --- |
+| Before (208facb) | 156 / 2,497; 209 / 2,544; 154 / 1,803 | 35-40 ms |
+| Before, with less inlining | 150 / 369 | not read |
+| Before, with the compiler at a low priority | 143 / 1,819 | not read |
+| Before, with no speculative traps | 193 / 1,387, and 6% more CPU | not read |
+| A call as one array; orders decoded on demand; a door that allows for stalls | 139 / 294; 51 / 130 | 28; 19 ms |
+| The same with less inlining | 106 / 263; 127 / 385 | 24-25 ms |
+| The same with lanes pinned to cores | 93 / 2,159 | not read |
+| Pinned, and the compiler at a low priority | 1,017 / 3,947: it never got to run | not read |
+
+A p99 of seconds means that over 1% were refused and sent again ([admission](admission.md#a-stall-is-not-overload)).
+With less inlining the compiler is done after about 15 s, not 30. The evidence for it is thin, as it was in section 7, but it never
+showed a cost, and now one setting serves nodes of every size.
+
+The next day the host was much faster, and the same code gave 14 / 39 ms, with pauses of 12 ms. **The host's speed changes more
+from day to day than any one of these steps did**, so only runs made in turn can be compared.
+
+We had planned flat arrays for open calls. One byte array for each call left two objects of its own, plus four in the HTTP client
+while it is in flight, and kept the code ordinary.
+
+## 11. Callbacks
+
+`sale-callbacks.json` added 3,041 ms at p99 on 18 cores, at 706 us a checkout. We had guessed that the callbacks' HTTP and
+signatures were the cost. The profile and the collector's log showed three other things:
+
+- A pending capture set a timer for its first poll, 2 s away. The callback settled it long before, but the timer kept all its
+  objects alive, and pauses took 46 ms. Paused calls now share a timer for each 20 ms, and leave it when they end.
+- Each callback committed alone, which unpacked the checkout on three replicas: 9% of the CPU. Callbacks now join the checkout's other
+  captures, and commit as one. Such a callback is answered before it is saved. That is safe, since a new leader asks the gateway again.
+- Callbacks counted against the door's limit for new checkouts.
+
+Sharing timers rounded the 25 ms wait for a lease up to 44 ms, and the simulation's `console` suite caught it at seed 344.
+
+## 12. The feed after a failover, again
+
+One run of `sale-node-down.json` met every limit, but the gateway was still busy 70 s after the load had ended. The node that
+was killed had been reading the settlement feed. A model of the reader, now `FeedReaderTest`, showed what section 8's fix had left:
+shards at the feed's end took most of the twelve calls, many for pages that didn't exist yet, and shards that began 25 s behind
+were still 20 s behind after 90 s. The earliest wanted page now goes first, so the groups merge and one reading serves all.
+
 ## Not built
 
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
   resolve captures that the log never opened.
-- **Gathering callbacks** as a checkout's captures are gathered. Each now commits alone. By our estimate that is a fifth of what `sale-callbacks.json` costs extra, and
-  the rest is the callbacks' own HTTP and signatures.
 - **Answering for final checkouts from any replica**, and JDK 25's ahead-of-time cache.
 
 ## What limits it now
 
-For the sale, the collector. Each node pauses for about 20 ms every 1.2 s, mostly to copy the dozen small objects of each
-of its 20,000 open gateway calls. A checkout passes through the cluster three times, and the p99 is one that meets two or
-three pauses. Keeping open calls in flat arrays, as waiting checkouts are, is the next step. For `peer.json`, where nothing
-waits, it is CPU: 27% goes to sockets, wake-ups and the log's sync, and 29% to applying commands, much of that in cache misses.
+CPU, and no one part of it. These are shares of one node's samples in `sale.json` at 50,000, where the cores are 89% busy and the p99 is 137 ms:
+
+| | |
+| --- | --- |
+| Applying commands, with the ledger's 7% and building gateway requests | 28% |
+| Reading HTTP, and handling what it brings | 13% |
+| Writing to sockets | 12% |
+| Answering reads: the index and the history file, then JSON | 11% |
+| The log's thread, checkpoints and indexing | 6% |
+| The collector | 3% |
+
+The largest single methods are the two socket writes, at 7% and 5%, and RocksDB's look-up at 4.5%. The collector pauses each node for 18 ms
+every 0.7 s there, to copy about 300,000 objects, and a checkout that meets two or three pauses makes the p99.
