@@ -69,17 +69,19 @@ async function check(send, [name, call, holds]) {
   return { ms, answer };
 }
 
-/** Of all the nodes' threads but the compiler's. */
+/** For each of the nodes' threads but the compiler's. */
 function cpuMs() {
-  const threads = pids.flatMap((pid) => readdirSync(`/proc/${pid}/task`).map((id) => `/proc/${pid}/task/${id}`));
-  return threads.reduce((sum, thread) => {
+  /** @type {Map<string, number>} */
+  const used = new Map();
+  for (const thread of pids.flatMap((pid) => readdirSync(`/proc/${pid}/task`).map((id) => `/proc/${pid}/task/${id}`))) {
     try {
-      const counts = !readFileSync(`${thread}/comm`, "utf8").includes("Compiler");
-      return counts ? sum + parseInt(readFileSync(`${thread}/schedstat`, "utf8")) / 1e6 : sum;
+      if (readFileSync(`${thread}/comm`, "utf8").includes("Compiler")) continue;
+      used.set(thread, parseInt(readFileSync(`${thread}/schedstat`, "utf8")) / 1e6);
     } catch {
-      return sum; // The thread has ended.
+      // The thread has ended.
     }
-  }, 0);
+  }
+  return used;
 }
 
 /** @param {Send} send @param {Row} row @param {number} forMs */
@@ -89,7 +91,7 @@ async function time(send, row, forMs) {
   const cpuBefore = cpuMs();
   const end = performance.now() + forMs;
   while (times.length < MIN_CALLS || performance.now() < end) times.push((await check(send, row)).ms);
-  const cpu = (cpuMs() - cpuBefore) / times.length;
+  const cpu = [...cpuMs()].reduce((sum, [thread, ms]) => sum + ms - (cpuBefore.get(thread) ?? 0), 0) / times.length;
   times.sort((a, b) => a - b);
   const [median, p99] = [0.5, 0.99].map((share) => times[Math.floor(times.length * share)]?.toFixed(1));
   return `${median} / ${p99} (${times.length}${pids.length ? `, ${cpu.toFixed(2)}` : ""})`;
@@ -147,6 +149,9 @@ const sales = oldest.filter(({ kind, currency }) => kind === "sale" && currency 
 /** @type {Map<string, number>} */
 const counts = new Map();
 for (const { seller } of sales) counts.set(seller, (counts.get(seller) ?? 0) + 1);
+// The payee's statement grows during the run.
+const payee = String(wideSellers[0]);
+counts.delete(payee);
 const busiest = [...counts].sort((a, b) => b[1] - a[1])[0]?.[0];
 const statement = (/** @type {string} */ rest) => () => get(`/v1/sellers/${busiest}/statement?currency=USD${rest}`);
 const { answer: first } = await check(overHttp1, ["Statement", statement(""), (got) => got.entries.length === 100]);
@@ -155,7 +160,6 @@ const longest = Math.min(1000, first.total_entries);
 console.log(`Median / p99 in ms (calls${pids.length ? ", the nodes' CPU in ms a call" : ""}).`);
 console.log(`The busiest seller found has ${first.total_entries} entries.\n| Call | HTTP/1.1 | HTTP/2 |`);
 
-const payee = wideSellers[0];
 /** @type {Row[]} */
 const writes = [
   checkout([run]),
