@@ -82,7 +82,7 @@ plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);'
   'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
 plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
 plant unconfirmed-reads stale-leader replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
-plant replay-forgotten-key faults gateway/Resolution ' || nowMs >= safeUntilMs' ''
+plant replay-forgotten-key faults gateway/Resolution ' || askedMs >= safeUntilMs' ''
 plant never-give-up rejections gateway/HttpGateway 'Sighting.Nothing.REJECTED :' 'Sighting.Nothing.NO_ANSWER :'
 plant give-up-unproved rejections gateway/Resolution 'lastSentMs + GatewayDesk.UNTIL_VISIBLE_MS' lastSentMs
 plant adopt-any-amount early-resend gateway/HttpGateway 'operation.isFor(call)' true

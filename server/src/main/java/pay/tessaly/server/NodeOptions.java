@@ -76,7 +76,8 @@ final class NodeOptions {
             names = "--gateway-key-ttl",
             defaultValue = "24h",
             paramLabel = "TIME",
-            description = "How long the gateway remembers keys (default: ${DEFAULT-VALUE}).")
+            description =
+                    "How long the gateway remembers keys (default: ${DEFAULT-VALUE}, as its protocol says). Too long a time risks double charges.")
     String keyTtl;
 
     @Option(names = "--zone", defaultValue = "", description = "Replicas of a shard are kept in different zones.")

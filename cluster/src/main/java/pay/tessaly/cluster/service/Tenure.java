@@ -9,8 +9,8 @@ import pay.tessaly.cluster.route.Answer;
 /** The work that a service does only while its replica leads. */
 public interface Tenure {
     /**
-     * Answers a caller's command in place of committing it, or returns null to commit it. It must decode the command, and so
-     * throw for a malformed one, which would stop every replica once it was committed.
+     * Returns null to commit a caller's command. Otherwise it answers it: with a refusal, or because it will commit the same
+     * news later. It must decode the command, and so throw for a malformed one, which would stop every replica once it was committed.
      *
      * @param logged the command as it will be logged. What is added to its end spares the other replicas working out what
      *     the leader knows. Commands commit in the order of these calls, and after all those of earlier tenures

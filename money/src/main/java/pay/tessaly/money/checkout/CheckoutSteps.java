@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
@@ -87,8 +86,7 @@ public final class CheckoutSteps implements Encodable {
 
     void open(Kind kind, int leg, Context context) {
         requireNonNull(find(kind, leg)).open(context.nowMs());
-        // Describing the call would decode the order, on followers too.
-        if (context.effects() != Effects.NONE) {
+        if (context.effects().areWanted()) {
             ifOpen(kind, leg, context.effects()::opened);
         }
     }

@@ -216,7 +216,7 @@ public final class Orchestrator implements Book {
     }
 
     private Sagas<?> holderOf(String key) {
-        return key.indexOf('/') < 0 ? checkouts : refunds;
+        return Saga.hasOwner(key) ? refunds : checkouts;
     }
 
     @Override

@@ -4,6 +4,11 @@ package pay.tessaly.money.saga;
 public interface Effects {
     Effects NONE = new Effects() {};
 
+    /** If not, a call needn't be described, which would decode its saga's texts. */
+    default boolean areWanted() {
+        return this != NONE;
+    }
+
     default void opened(GatewayCall call) {}
 
     default void settled(OperationRef ref) {}

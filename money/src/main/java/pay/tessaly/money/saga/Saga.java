@@ -39,6 +39,11 @@ public interface Saga extends Encodable, Reply {
         return owner + '/' + id;
     }
 
+    /** Whether the key is that of a refund or payout. */
+    static boolean hasOwner(String key) {
+        return key.indexOf('/') >= 0;
+    }
+
     static String ownerOf(String key) {
         return key.substring(0, key.indexOf('/'));
     }

@@ -55,9 +55,7 @@ final class SagaCall<S extends Saga> {
             case null -> Query.Until.FINAL;
             case "final" -> Query.Until.FINAL;
             case "authorized" ->
-                shard.kind().equals(Kinds.CHECKOUT) && key.indexOf('/') < 0
-                        ? Query.Until.AUTHORIZED
-                        : Query.Until.FINAL;
+                shard.kind().equals(Kinds.CHECKOUT) && !Saga.hasOwner(key) ? Query.Until.AUTHORIZED : Query.Until.FINAL;
             default -> throw Problem.invalid("until", "must be authorized or final");
         };
     }

@@ -159,7 +159,7 @@ public final class Driver {
             return false;
         }
         if (!resolution.isOver()) {
-            resolution.end(true);
+            resolution.succeed();
             if (group.add(outcome)) {
                 stopGathering(resolution);
             }

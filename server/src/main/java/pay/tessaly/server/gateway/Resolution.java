@@ -168,7 +168,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     @Override
     public void accept(Sighting sighting) {
         driver.desk().observe(sighting, askedMs);
-        lastResult = sighting.result();
+        lastResult = over ? lastResult : sighting.result();
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
         if (forgotten != null && !over) {
@@ -260,6 +260,12 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
             unknown = true;
             driver.desk().becameUnknown(this);
         }
+    }
+
+    /** It is known to have succeeded, perhaps by a callback, and now only waits to be committed. */
+    void succeed() {
+        lastResult = CallResult.SUCCEEDED;
+        end(true);
     }
 
     void end(boolean settled) {

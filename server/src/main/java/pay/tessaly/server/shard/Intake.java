@@ -2,6 +2,7 @@ package pay.tessaly.server.shard;
 
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.server.json.Json;
 
 /** The kinds of new work that an operator can pause. Work that was accepted before goes on to its end. */
@@ -24,6 +25,6 @@ public enum Intake {
         if (shard.kind().equals(Kinds.LEDGER)) {
             return PAYOUTS;
         }
-        return sagaKey.indexOf('/') < 0 ? CHECKOUTS : REFUNDS;
+        return Saga.hasOwner(sagaKey) ? REFUNDS : CHECKOUTS;
     }
 }

@@ -62,7 +62,7 @@ class DoorTest {
             queues.left(1, nowMs, nowMs);
         }
         assertThat(queueUntilShut(1)).isEqualTo(1);
-        assertThat(queueUntilShut(2)).isBetween(room + overfill, room + overfill + 1);
+        assertThat(queueUntilShut(2)).isEqualTo(room + overfill);
     }
 
     @Test
