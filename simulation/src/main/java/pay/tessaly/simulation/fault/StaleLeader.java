@@ -19,6 +19,9 @@ public final class StaleLeader implements Scenario {
     private static final int CHECKOUT_SHARD = 1;
     private static final String PATH = "/v1/checkouts/saved-by-successor";
 
+    /** The shard has no leader while one hands over to the next. */
+    private static final long HAND_OVER_MS = 200;
+
     private final World world;
     private final Timeline time;
     private final List<Runnable> cures = new ArrayList<>();
@@ -27,12 +30,18 @@ public final class StaleLeader implements Scenario {
     public StaleLeader(World world) {
         this.world = world;
         time = world.time();
-        time.afterMs(time.between(500, 2000), this::strike);
+        time.afterMs(time.between(500, 2000), () -> strikeWithin(HAND_OVER_MS));
     }
 
-    private void strike() {
-        Machine old =
-                world.machines().stream().filter(StaleLeader::leads).findFirst().orElseThrow();
+    private void strikeWithin(long leftMs) {
+        Violation.unless(leftMs > 0, "the shard has no leader, though nothing has failed");
+        world.machines().stream()
+                .filter(StaleLeader::leads)
+                .findFirst()
+                .ifPresentOrElse(this::strike, () -> time.afterMs(1, () -> strikeWithin(leftMs - 1)));
+    }
+
+    private void strike(Machine old) {
         time.trace(() -> "FAULT " + old + " is cut off, and its timers are held up");
         Set<Machine> all = Set.copyOf(world.machines());
         cures.add(world.wires().add(new Wires.Trouble(Set.of(old), all, 1, 0, false)));
