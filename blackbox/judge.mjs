@@ -3,12 +3,19 @@ import { CLIENT_PROMISES } from "./promises/clients.mjs";
 import { FEED_PROMISES } from "./promises/feeds.mjs";
 import { GATEWAY_PROMISES } from "./promises/gateway.mjs";
 import { LEDGER_PROMISES } from "./promises/ledger.mjs";
+import { READING_PROMISES } from "./promises/readings.mjs";
 
 /** @import { Evidence, Pledge, Verdict } from "./types.js" */
 
 const EXAMPLES = 3;
 const EXAMPLE_CHARS = 1500;
-export const PROMISES = [...CLIENT_PROMISES, ...GATEWAY_PROMISES, ...LEDGER_PROMISES, ...FEED_PROMISES];
+export const PROMISES = [
+  ...CLIENT_PROMISES,
+  ...GATEWAY_PROMISES,
+  ...LEDGER_PROMISES,
+  ...READING_PROMISES,
+  ...FEED_PROMISES,
+];
 
 /** @param {Pledge} promise @param {Facts} facts */
 function hold(promise, facts) {

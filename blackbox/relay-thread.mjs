@@ -69,11 +69,16 @@ async function dialler(fromPort, port) {
 
 /** @param {number} pid @param {string} socket */
 function owns(pid, socket) {
-  return readdirSync(`/proc/${pid}/fd`).some((file) => {
+  /** A node may be dead, and a file closed since it was listed. @param {() => boolean} look */
+  const unlessGone = (look) => {
     try {
-      return readlinkSync(`/proc/${pid}/fd/${file}`) === socket;
+      return look();
     } catch {
-      return false; // Closed since it was listed.
+      return false;
     }
-  });
+  };
+  const folder = `/proc/${pid}/fd`;
+  return unlessGone(() =>
+    readdirSync(folder).some((file) => unlessGone(() => readlinkSync(`${folder}/${file}`) === socket)),
+  );
 }

@@ -7,7 +7,7 @@ import { Relays } from "./relays.mjs";
 import { isOk, request, until } from "./tools.mjs";
 
 /** @typedef {import("node:child_process").ChildProcess} Child */
-/** @typedef {{replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
+/** @typedef {{kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
 
 export const TPAY = fileURLToPath(new URL("../tpay", import.meta.url));
 const PORTS = { gateway: 9400, http: 9410, listen: 9420, relay: 9430, webhook: 9440 };

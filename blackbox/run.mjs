@@ -36,7 +36,7 @@ console.log(`Seed ${seed}. Logs are in ${folder}.`);
 
 /** @param {string} name @returns {Promise<Verdict[] | undefined>} */
 async function play(name) {
-  const words = [name, seed, `${folder}/${name}`, (name === "rolling" && values["upgrade-from"]) || ""];
+  const words = [name, seed, `${folder}/${name}`, (SCENARIOS[name]?.upgrades && values["upgrade-from"]) || ""];
   const child = fork(new URL("scenario.mjs", import.meta.url), words, { timeout: HUNG_MS });
   /** @type {{summary: string, verdicts?: Verdict[]}} */
   let result = { summary: "DID NOT FINISH" };

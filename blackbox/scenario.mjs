@@ -16,10 +16,10 @@ const evidence = await stage.perform();
 rig.children.forEach((child) => child.kill("SIGKILL"));
 writeFileSync(`${folder}/evidence.json`, JSON.stringify(evidence));
 const verdicts = judge(evidence);
-const { calls, finals, operations, breaks } = evidence;
+const { calls, finals, operations, breaks, readings } = evidence;
 const [answered, refused, unknown] = [isOk, isRefusal, isUnknown].map((test) => calls.filter(test).length);
 const summary =
   `${stage.traffic.arrivals} shoppers (${stage.traffic.leftOut} left out); ` +
   `${Object.keys(finals).length} payments saved; calls: ${answered} answered, ${refused} refused, ${unknown} unknown; ` +
-  `${operations.length} gateway operations; ${breaks.length} breaks`;
+  `${operations.length} gateway operations; ${breaks.length} breaks; ${readings.length} lists of entries read`;
 process.send?.({ summary, verdicts }, () => process.exit(0));

@@ -1,6 +1,7 @@
 // What is done to each cluster while the traffic runs and the gateway misbehaves.
 import { cpSync, rmSync } from "node:fs";
-import { isRefusal, now, request, sleep, until } from "./tools.mjs";
+import { group, isRefusal, now, request, sleep, until } from "./tools.mjs";
+import { gatewayOperations } from "./witnesses.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
 
@@ -62,10 +63,9 @@ async function crashes(stage) {
   });
 }
 
-/** With `--upgrade-from`, each node comes back on this build. @param {Stage} stage */
+/** @param {Stage} stage */
 async function rolling({ rig, dice, step }) {
   const crashed = dice.pick(rig.names());
-  rig.env.TPAY_LIB = process.env.TPAY_LIB ?? "";
   for (const name of rig.names()) {
     await step("the nodes are restarted one at a time, one of them by a kill", async () => {
       await rig.kill(name, name === crashed ? "SIGKILL" : "SIGTERM");
@@ -77,8 +77,21 @@ async function rolling({ rig, dice, step }) {
   }
 }
 
+/** @param {Stage} stage @param {number} ms @param {(from: string, to: string) => boolean} isCut */
+async function cutFor({ rig }, ms, isCut) {
+  const { relays } = rig;
+  if (!relays) throw new Error("this cluster has no relays");
+  const links = rig.names().flatMap((from) => rig.names().map((to) => /** @type {[string, string]} */ ([from, to])));
+  await relays.cut(links.filter((link) => isCut(...link)));
+  await sleep(ms);
+  const healed = now();
+  if ((await relays.cut([])) === 0) throw new Error("the cut held nothing back");
+  return healed;
+}
+
 /** @param {Stage} stage */
-async function partitions({ rig, dice, step, traffic }) {
+async function partitions(stage) {
+  const { rig, dice, step, traffic } = stage;
   /** @type {Record<string, (victim: string, other: string) => (from: string, to: string) => boolean>} */
   const shapes = {
     "a node hears nobody": (victim) => (_, to) => to === victim,
@@ -88,19 +101,14 @@ async function partitions({ rig, dice, step, traffic }) {
   };
   for (const [name, shape] of Object.entries(shapes)) {
     await step(`${name}, and the rest take checkouts`, async () => {
-      const { relays } = rig;
-      if (!relays) throw new Error("this cluster has no relays");
       const victim = dice.pick(rig.names());
       const from = now() + 3000;
       rig.log(`the victim is ${victim}`);
       const isCut = shape(victim, dice.pick(rig.names().filter((other) => other !== victim)));
-      const links = rig
-        .names()
-        .flatMap((from) => rig.names().map((to) => /** @type {[string, string]} */ ([from, to])));
-      await relays.cut(links.filter((link) => isCut(...link)));
-      await sleep(8000);
-      const taken = traffic.calls.some((call) => call.verb === "put" && call.status === 202 && call.sent > from);
-      if ((await relays.cut([])) === 0) throw new Error("the cut held nothing back");
+      const to = await cutFor(stage, 8000, isCut);
+      const taken = traffic.calls.some(
+        ({ verb, status, sent, done }) => verb === "put" && status === 202 && sent > from && done < to,
+      );
       if (!taken) throw new Error("no write was accepted");
       await sleep(3000);
     });
@@ -163,14 +171,25 @@ async function draining(stage) {
 }
 
 /** @param {Stage} stage */
+async function disturb({ rig }) {
+  const kinds = ["left_out", "extra", "duplicate", "wrong_amount", "wrong_currency"];
+  await rig.gateway("POST", "/sim/breaks", { kinds });
+  await rig.gateway("POST", "/sim/chargebacks", { count: 25 });
+  await rig.gateway("POST", "/sim/payout-returns", { count: 5 });
+}
+
+/** @param {Stage} stage */
+function notePlantedBreaks({ rig, step, script }) {
+  return step("every break is planted", async () => {
+    const report = () => rig.gateway("GET", "/sim/breaks");
+    await until("no break waits for a row", 20, async () => (await report()).waiting.length === 0);
+    script.planted = (await report()).planted;
+  });
+}
+
+/** @param {Stage} stage */
 async function finance(stage) {
   const { rig, dice, step, script } = stage;
-  const kinds = ["left_out", "extra", "duplicate", "wrong_amount", "wrong_currency"];
-  const disturb = async () => {
-    await rig.gateway("POST", "/sim/breaks", { kinds });
-    await rig.gateway("POST", "/sim/chargebacks", { count: 25 });
-    await rig.gateway("POST", "/sim/payout-returns", { count: 5 });
-  };
   await sleep(10_000);
   const heldSeller = "busy0";
   await rig.api("PUT", `/v1/sellers/${heldSeller}/payout-holds/papers`, { reason: "papers missing" });
@@ -180,21 +199,76 @@ async function finance(stage) {
   ]) {
     await step("a node is killed in a payout run, among breaks, chargebacks and returns", async () => {
       const { id, ...body } = terms;
-      await disturb();
+      await disturb(stage);
       const started = now();
       const summary = await rig.api("PUT", `/v1/payout-runs/${id}`, body);
       script.runs.push({ ...terms, started, heldSeller, summary });
       await sleep(dice.below(60));
-      await bounce(stage, dice.pick(rig.names()), disturb);
+      await bounce(stage, dice.pick(rig.names()), () => disturb(stage));
       if ((await rig.api("GET", `/v1/payout-runs/${id}`)).status !== "running")
         throw new Error("the kill came too late");
       await rig.whole();
     });
   }
-  await step("every break is planted", async () => {
-    const report = () => rig.gateway("GET", "/sim/breaks");
-    await until("no break waits for a row", 20, async () => (await report()).waiting.length === 0);
-    script.planted = (await report()).planted;
+  await notePlantedBreaks(stage);
+}
+
+/** How many checkouts had one capture settled 100 ms or more before that time, and another pending. @param {Stage} stage @param {number} time */
+async function halfCapturedAt({ rig }, time) {
+  const captures = (await gatewayOperations(rig)).filter(({ type, created }) => type === "capture" && created < time);
+  return [...group(captures, ({ parent }) => parent).all.values()].filter(
+    (own) =>
+      own.some(({ status, decided }) => status === "succeeded" && decided < time - 100) &&
+      own.some(({ status, decided }) => status === "pending" || decided > time),
+  ).length;
+}
+
+/** Leaders are lost while they hold captures whose callbacks they have acknowledged and not saved. @param {Stage} stage */
+async function callbacks(stage) {
+  const { rig, dice, step, traffic } = stage;
+  const weather = { ...faulty(0.002), latency_ms: { p50: 400, p99: 1800 }, async: 0.95, lose_callback: 0.03 };
+  await rig.gateway("PUT", "/sim/weather", weather);
+  /** @param {string[]} names @param {number} ms */
+  const freeze = async (names, ms) => {
+    names.forEach((name) => rig.signal(name, "SIGSTOP"));
+    await sleep(ms);
+    names.forEach((name) => rig.signal(name, "SIGCONT"));
+  };
+  /** @type {Record<string, (victim: string) => Promise<unknown>>} */
+  const faults = {
+    "a leader is killed": (victim) => bounce(stage, victim),
+    "a leader is frozen": (victim) => freeze([victim], 4000),
+    "a leader hears nobody": (victim) => cutFor(stage, 4000, (_, to) => to === victim),
+    "nobody hears a leader": (victim) => cutFor(stage, 4000, (from) => from === victim),
+    "a leader hands over and restarts": (victim) => rig.kill(victim, "SIGTERM").then(() => rig.start(victim)),
+    "all nodes are killed at once": () => Promise.all(rig.names().map((name) => bounce(stage, name))),
+  };
+  for (const [name, strike] of Object.entries(faults)) {
+    await step(`${name}, while most captures settle by callback`, async () => {
+      await disturb(stage);
+      await sleep(5000);
+      const leaders = (await rig.shards()).flatMap(({ kind, leader }) => (kind === "orchestrator" && leader) || []);
+      const struck = now();
+      await strike(dice.pick(leaders));
+      await rig.whole();
+      const exposed = await halfCapturedAt(stage, struck);
+      rig.log(`${exposed} checkouts were half captured`);
+      if (exposed === 0) throw new Error("no checkout was half captured");
+    });
+  }
+  await notePlantedBreaks(stage);
+  await step("a stall of a quarter second has no checkout refused", async () => {
+    // Leaders go back to their places first.
+    await sleep(8000);
+    const from = now();
+    for (const names of [...rig.names().map((name) => [name]), rig.names()]) {
+      await freeze(names, 250);
+      await sleep(1500);
+    }
+    const isCheckout = (/** @type {string} */ path) => /^\/v1\/checkouts\/[^/]+$/.test(path);
+    const puts = traffic.calls.filter(({ verb, path, sent }) => verb === "put" && isCheckout(path) && sent > from);
+    const refused = puts.filter(isRefusal);
+    if (refused.length > 0) throw new Error(`${refused.length} of ${puts.length}: ${JSON.stringify(refused[0])}`);
   });
 }
 
@@ -248,13 +322,17 @@ async function restore(stage) {
   });
 }
 
-/** @type {Record<string, {nodes: number, relayed?: boolean, play(stage: Stage): Promise<void>}>} */
+/**
+ * One that `upgrades` starts on the build of `--upgrade-from`. One that `losesWork` has no accountants.
+ * @type {Record<string, {nodes: number, relayed?: boolean, upgrades?: boolean, losesWork?: boolean, play(stage: Stage): Promise<void>}>}
+ */
 export const SCENARIOS = {
+  callbacks: { nodes: 3, relayed: true, upgrades: true, play: callbacks },
   crashes: { nodes: 3, play: crashes },
   partitions: { nodes: 3, relayed: true, play: partitions },
   joining: { nodes: 3, play: joining },
   draining: { nodes: 4, play: draining },
   finance: { nodes: 3, play: finance },
-  restore: { nodes: 3, play: restore },
-  rolling: { nodes: 3, play: rolling },
+  restore: { nodes: 3, losesWork: true, play: restore },
+  rolling: { nodes: 3, upgrades: true, play: rolling },
 };

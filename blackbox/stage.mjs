@@ -1,3 +1,4 @@
+import { Accountants } from "./accountants.mjs";
 import { HEALTHY, SCENARIOS, faulty } from "./scenarios.mjs";
 import { Dice, group, isFinal, isOk, isRefusal, now, sleep, until } from "./tools.mjs";
 import { CURRENCIES, PLATFORM, Traffic, accountPath } from "./traffic.mjs";
@@ -54,9 +55,13 @@ export class Stage {
     const scenario = SCENARIOS[this.name];
     if (!scenario) throw new Error(`no scenario is called ${this.name}`);
     await rig.found(scenario.nodes, scenario.relayed ?? false, this.seed);
+    // If they were founded on an older build, nodes come back on this one.
+    rig.env.TPAY_LIB = process.env.TPAY_LIB ?? "";
     const deliveries = await receiveWebhooks(rig);
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     this.follow();
+    const accountants = new Accountants(rig, this.journal, `${this.seed}/${this.name}`);
+    if (!scenario.losesWork) accountants.start();
     traffic.play();
     await sleep(8000);
     await scenario.play(this);
@@ -64,6 +69,7 @@ export class Stage {
     const healed = now();
     await sleep(2000);
     await traffic.finish(healed + SETTLE_MS);
+    await accountants.stop();
     await this.#awaitRuns();
     const [finals, breaks] = await Promise.all([
       this.#readEverything(),
@@ -91,7 +97,7 @@ export class Stage {
     });
     const { intents, calls } = traffic;
     const witnessed = { journal, journalTail, eventTail, deliveries, operations, feed, breaks, lateFacts };
-    return { ...script, healed, intents, calls, finals, ...witnessed };
+    return { ...script, healed, intents, calls, finals, readings: accountants.readings, ...witnessed };
   }
 
   async #awaitRuns() {

@@ -50,6 +50,7 @@ export type Entry = {
   id: string;
   kind: string;
   currency: string;
+  posted_at: string;
   seller?: string;
   checkout?: string;
   refund?: string;
@@ -61,6 +62,33 @@ export type Event = { id: string; type: string; data: Answer & { id: string; che
 
 /** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */
 export type Tail<T> = { items: T[]; ends: { sent: number; count: number }[] };
+
+export type Balances = { payable: number; in_transit: number };
+export type Line = { payable_change: number; balance: Balances };
+
+/** Entries are kept as their ids and one digest. The journal's follower had `followed` entries when it was asked for. */
+export type Page = {
+  sent: number;
+  done: number;
+  followed: number;
+  ids: string[];
+  digest: string;
+  more?: boolean;
+  final?: boolean;
+  lines?: Line[];
+  opening?: Balances;
+  closing?: Balances;
+  total_entries?: number;
+};
+
+/** All pages of one list of entries. Its subject is a seller or a checkout. */
+export type Reading = {
+  kind: "journal" | "statement" | "checkout";
+  subject?: string;
+  query: Record<string, string>;
+  pages: Page[];
+  problem?: string;
+};
 
 export type Operation = {
   id: string;
@@ -106,6 +134,7 @@ export type Evidence = Script & {
   journal: Entry[];
   journalTail: Tail<Entry>;
   eventTail: Tail<Event>;
+  readings: Reading[];
   deliveries: { id: string; signed: boolean }[];
   operations: Operation[];
   feed: Row[];
