@@ -1,6 +1,6 @@
 // What the check writes down. Times are milliseconds since the epoch.
 
-export type Leg = { seller: string; amount: number; fee: number; tax: number };
+export type Leg = { seller: string; amount: number; fee: number; tax: number; status?: string };
 
 /** The fields of a checkout, refund or payout, as it is asked for. */
 export type Body = {

@@ -81,6 +81,30 @@ export const CLIENT_PROMISES = [
     }),
   },
   {
+    name: "4 A leg's status never moves backward",
+    check(facts, expect) {
+      for (const { path } of facts.saved.filter(({ type }) => type === "checkout")) {
+        const answered = facts.callsOn(path).filter(isOk);
+        for (const { sent, answer } of answered) {
+          for (const earlier of answered.filter(({ done }) => done < sent)) {
+            const movedOn = earlier.answer.legs?.every(({ seller, status: was }) => {
+              const is = answer.legs?.find((leg) => leg.seller === seller)?.status;
+              return is && (is === was || was === "pending" || (was === "captured" && is === "reversed"));
+            });
+            expect(movedOn, path, earlier.answer, answer);
+          }
+        }
+      }
+    },
+    spoil: ({ evidence }) => ({
+      calls: tamper(
+        evidence.calls,
+        ({ answer }) => answer.status === "completed",
+        ({ answer }) => ({ answer: { ...answer, legs: answer.legs?.map((leg) => ({ ...leg, status: "pending" })) } }),
+      ),
+    }),
+  },
+  {
     name: "5 A refused request saved nothing, and never will",
     check(facts, expect) {
       for (const { path, body } of facts.evidence.intents) {
