@@ -8,19 +8,22 @@ source for the form of its record, and the product's for flags and field names.
 node blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--upgrade-from FOLDER_OF_JARS]   # Linux, Node.js 20 and `ss`
 ```
 
-Seven clusters run side by side (on 8 cores, give `--at-once 3`), each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
+Eight clusters run side by side (on 8 cores, give `--at-once 3`), each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
 timeouts, duplicates, racing refunds and payouts, and reads. Every attempt goes to a random node and is recorded. A tenth
 of the gateway's calls are dropped, held up or answered 500. The seed fixes the payments and the victims, not the timing.
+In all but `restore`, 14 readers page through the whole journal, statements and checkouts' entries, each page at a random node.
+With `--upgrade-from`, `callbacks` and `rolling` start on that build, and each node that restarts comes back on this one.
 
 | Scenario | Faults |
 | --- | --- |
+| `callbacks` | 95% of captures are `pending`, for 400 ms at the median. A leader is killed, frozen, deaf, mute and stopped by SIGTERM, and then all are killed, among planted breaks and chargebacks. Each fault must meet a checkout with one capture settled and another pending. Then four stalls of 250 ms |
 | `crashes` | A freeze in a 30% brownout; an empty disk; an old disk; all nodes killed at once |
 | `partitions` | Through TCP relays: a node is deaf; is mute; one link loses one direction; a node is cut off. Held bytes arrive at the heal |
 | `joining` | A node joins, and one end of a move is killed within 200 ms of seeing it. Then a dead node is removed |
 | `draining` | A drain, with such a kill and the leaver frozen. Then the leaver is removed and its data deleted |
 | `finance` | Two payout runs, each with a kill; 20 planted breaks, 100 chargebacks and 20 returned payouts |
 | `restore` | A backup under load, the loss of the cluster, `restore`, `recover`, and clients that send everything again |
-| `rolling` | Each node is restarted in turn, two by SIGTERM and one by a kill. With `--upgrade-from`, they start on that build and come back on this one |
+| `rolling` | Each node is restarted in turn, two by SIGTERM and one by a kill. |
 
 ## The promises
 
@@ -37,7 +40,7 @@ full run fails unless every one of them notices.
 | 3 Balanced | Every entry, and every trial balance read under load |
 | 3 The right entries | Each outcome has exactly the postings of the table of kinds, and no entry lacks an outcome |
 | 3 Equal to the gateway | Clearing equals the settlement feed for each operation and currency |
-| 4 Statuses | For any two answers that don't overlap in time: version, status and reason only move on |
+| 4 Statuses | For any two answers that don't overlap in time: version, status, reason and each leg's status only move on |
 | 4 Balances | At least what was acknowledged or read before the read began; at most what was asked for before it ended |
 | 5 Refusals | Half of the clients walk away from a refusal. Their ids exist neither in the cluster nor at the gateway |
 | 5 Codes | Only documented statuses; `retriable` and `Retry-After`; 409 for a reused id, and each other 409 only for its own call; 200 exactly when final |
@@ -51,6 +54,10 @@ full run fails unless every one of them notices.
 | Breaks | Each planted one is found once with its cause; every other has a true cause |
 | Late facts | Booked and listed once, to the seller; the payout reads `returned` |
 | Journal, events | A reader that follows the cursor from node to node gets each item once, and in time for `more: false` |
+| Exports | Pages of 777 to 10,000 hold the final journal's very entries, once, in each seller's order, and all that were acknowledged or read before |
+| Statements | Exactly the period's entries as of the first page, in either order, with its ends on an entry's millisecond. Opening, running and closing balances are recomputed |
+| A checkout's entries | Only its own; all sales and reversals once it is final; each refund and chargeback that was known |
+| Stalls | No checkout is refused while one node, or all, stand still for 250 ms |
 | Webhooks | Every event arrives, signed |
 | Operations | Replicas recover, moves end, writes go on in a partition, `verify` passes, `reconcile` exits as it should |
 
@@ -58,10 +65,12 @@ A restore takes back the answers since its backup, so those count as unknown. A 
 that time is excused from "a final status is true" and, if it is a checkout, from "the right entries": 23 of 3,495 in run 7.
 
 **Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, a gateway that
-throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements, tax, adjustments,
+throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
 schedules, a hold on all sellers, the rounding of partial refunds, and the console. Nor are these, which the simulation
 or an integration test has: a gateway that rejects a call for good, a gateway's new address, `--accept-data-loss`, callbacks
 before a restored cluster has its secret, and an id that is used for another amount after a restore.
+The load is too light to fill the door's queues, to leave shards several pages apart in the feed (it reaches three pages), or
+to be sure of 16 paused journal pages on a node. Restarts read the log's padding, but only a power cut could tear it.
 
 ## What it found
 
@@ -107,9 +116,15 @@ A second reading, of everything since 0.1.0, found these. It found no way to los
    attempt because the first had a 500, it saw none and could complete the checkout. A later attempt now waits for the
    void. Making every reversal wait would have added a round to one checkout in a hundred. The simulation checks the order in every run with payments.
 
+A third reading, of 208facb to 4d00bb1, found no fault in the product and four gaps in the check. Only a tenth of captures were
+`pending`, and briefly; nothing read statements, a checkout's entries or pages over 1,000; nothing stalled a node; and
+legs' statuses, where an unsaved capture would show, weren't compared. In run 19 each fault of `callbacks` met 45 to 65
+half-captured checkouts. The stall's step tells the builds apart, but narrowly: 208facb refused 1 of 832 requests.
+
 ## Runs
 
-The machine had 32 cores and was shared; the check had 16 of them at most, and 8 from run 11 on. Runs 1 to 4 and 6 were of the check's
+The machine had 32 cores and was shared; the check had 16 of them at most, and 8 in runs 11 to 17. From run 18 on it had all 32 to itself,
+and left no shopper out. Runs 1 to 4, 6 and 18 to 24 were of the check's
 unpushed commits on top of the one named.
 
 | Run | Commit | Seed | Scenarios | Load average | Result |
@@ -130,7 +145,14 @@ unpushed commits on top of the one named.
 | 14 | f0c81fd, restoring a backup of 258d462 | 505 | `restore`, edited to start on the old build | not noted | 29 of 402 reasons read `canceled`, as the manual says of what 0.1.0 undid. Nothing else broken in 2,674 payments |
 | 15 | ffd29c9 | 606 | all, 3 at once | about 40 | None broken |
 | 16 | 6e62136 | 707 | all, 3 at once | about 27 | Failed: `crashes` left out 6.8% of its shoppers. A benchmark's tools ran on the same cores. Nothing else broken in 35,395 payments |
-| 17 | 6e62136, the last change to the product | 707 | the same, alone on the machine | not noted | None broken in 33,683 payments, with 0.4% left out |
+| 17 | 6e62136 | 707 | the same, alone on the machine | not noted | None broken in 33,683 payments, with 0.4% left out |
+| 18 | 4d00bb1 | 801 | `callbacks`, its first try | 5 at the end | None broken in 11,614 payments |
+| 19 | 4d00bb1 | 808 | all, 3 at once | 5 to 6 | None broken in 42,232 payments; 179 s |
+| 20 | 4d00bb1, upgraded from 208facb | 909 | all, 3 at once | 4 to 6 | None broken in 42,379 payments; 187 s |
+| 21 | The same | 910 | `callbacks`, `rolling`, to see in the processes' arguments that the builds were mixed | not noted | They were. None broken in 17,575 payments |
+| 22 | 208facb alone, as a control | 808 | `callbacks` | not noted | Failed, as it should: one 429 in a stall. Nothing else broken in 11,542 payments |
+| 23 | 4d00bb1, now with the check of legs | 808 | all, 3 at once | 1 to 6 | None broken in 42,821 payments; 195 s |
+| 24 | The same, upgraded from 208facb | 909 | `callbacks`, `rolling` | 6 at first | None broken in 18,169 payments |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
