@@ -153,6 +153,7 @@ unpushed commits on top of the one named.
 | 22 | 208facb alone, as a control | 808 | `callbacks` | not noted | Failed, as it should: one 429 in a stall. Nothing else broken in 11,542 payments |
 | 23 | 4d00bb1, now with the check of legs | 808 | all, 3 at once | 1 to 6 | None broken in 42,821 payments; 195 s |
 | 24 | The same, upgraded from 208facb | 909 | `callbacks`, `rolling` | 6 at first | None broken in 18,169 payments |
+| 25 | 758b1f1 | 1010 | all, 3 at once | 7 to 12 | None broken in 43,689 payments; 197 s, with 9 of 33,225 shoppers left out, all in `callbacks` |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
