@@ -58,4 +58,5 @@ One cluster alone. The first six ran in turn on one machine, and the last was th
 - The miss wasn't traced. A busy host is the likely cause, but a new machine's first run was also the worst before.
 - The compiler still holds up a lane for over 1 ms two or three times a second. Linux before 6.12 ignores the slice.
 - The first young collection comes just after the run, and takes 48 to 62 ms on one core. One in 100 s is too rare for a p99.
-- Up to four of a run's 6,000 checkouts show 0.3 to 4.6 s added, with no stall of that length on any lane. We didn't find why.
+- Up to four of a run's 6,000 checkouts show 0.3 to 4.6 s added, with no stall of that length on any lane. We didn't trace them, but
+  that is about how many should have a call that outlasts its timeout, and so pause before they ask again.

@@ -148,7 +148,7 @@ Tried on the sale, and dropped:
 
 On a quiet day the p99 is about 31 ms, against a limit of 15, and two tries changed nothing that we could see on a *busy* disk: only the
 first compiler (32 ms), and a heap touched at start with the log's file filled with zeros ahead of the writes (29 ms). The profile
-is wake-ups, sockets and syncs on one core, with 14% for the compiler. Five commits in a row, each with its own sync, leave little room under 15.
+is wake-ups, sockets and syncs on one core, with 14% for the compiler. We blamed the five commits in a row, each with its own sync. [That was wrong](quiet-day.md).
 
 ## 8. A storm of our own making
 
@@ -227,6 +227,13 @@ One run of `sale-node-down.json` met every limit, but the gateway was still busy
 was killed had been reading the settlement feed. A model of the reader, now `FeedReaderTest`, showed what section 8's fix had left:
 shards at the feed's end took most of the twelve calls, many for pages that didn't exist yet, and shards that began 25 s behind
 were still 20 s behind after 90 s. The earliest wanted page now goes first, so the groups merge and one reading serves all.
+
+## 13. A node that starts took every core
+
+An outside checker's node-down run at 500 a second, with everything on the same eight cores, added 120 ms at p99. Of its 186 slow checkouts, 182 were
+held up in the two seconds after the killed node was started again, and the checker's own timers stalled then too. The JVM touches its heap with
+a thread for each core. That takes 0.1 s on pages that the host has backed, and took 1.4 s on fresh ones. One thread took 4 to 7 s, which is too slow for a restart, so it is now four
+at most (758b1f1). The same run then added 46 ms. That is one run each, and whether a start meets fresh pages is chance.
 
 ## Not built
 
