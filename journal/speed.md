@@ -199,8 +199,7 @@ Single runs of 52 s at 25,000, *busy*, with 38 to 120 s stolen in the first thre
 | Pinned, and the compiler at a low priority | 1,017 / 3,947: it never got to run | not read |
 
 A p99 of seconds means that over 1% were refused and sent again ([admission](admission.md#a-stall-is-not-overload)).
-With less inlining the compiler is done after about 15 s, not 30. The evidence for it is thin, as it was in section 7, but it never
-showed a cost, and now one setting serves nodes of every size.
+With less inlining the compiler is done after about 15 s, not 30. The evidence for it is thin, as it was in section 7, and [it has a cost](#14-old-against-new-in-turn).
 
 The next day the host was much faster, and the same code gave 14 / 39 ms, with pauses of 12 ms. **The host's speed changes more
 from day to day than any one of these steps did**, so only runs made in turn can be compared.
@@ -235,6 +234,28 @@ held up in the two seconds after the killed node was started again, and the chec
 a thread for each core. That takes 0.1 s on pages that the host has backed, and took 1.4 s on fresh ones. One thread took 4 to 7 s, which is too slow for a restart, so it is now four
 at most (758b1f1). The same run then added 46 ms. That is one run each, and whether a start meets fresh pages is chance.
 
+## 14. Old against new, in turn
+
+While the work above was done, the machine was having a fast hour. Runs cut to 55 s, with the tools on 14 CPUs, passed the sale at 35,000
+(67 ms at p99) and 42,000 (84 ms), and `peer.json` at 60,000 (36 ms). **We took that for the new limit, and it wasn't.** Two hours later the short sale at 25,000, which had
+given 14 / 39 ms, gave 44 / 92 on the same machine, and the gateway needed 3.2 cores in place of 2.4. Giving the tools 20 CPUs made no difference (41 / 91).
+Full runs in turn on another machine:
+
+| `sale.json` at 35,000 | Added p50 | Added p99 | CPU a checkout, us | Stolen, s |
+| --- | --- | --- | --- | --- |
+| Before section 10 (208facb) | 103, 53, 51 | 277, 157, 131 | 327, 343, 341 | 33, 4, 4 |
+| After section 12 (4d00bb1) | 58, 51, 54 | 135, 132, 130 | 350, 354, 352 | 4, 2, 4 |
+
+So the tail is steadier, but its median is inside the old range, and a checkout takes 3% more CPU. The clear gains are elsewhere: callbacks, stalls,
+failover and the [quiet day](quiet-day.md). The extra CPU is probably the inlining's, so that was run both ways too:
+
+| `peer.json` at 45,000, in turn | Added p99 | CPU a checkout, us | Stolen, s |
+| --- | --- | --- | --- |
+| The JVM's usual inlining | 125, 114, 86 | 218, 212, 214 | 2, 14, 5 |
+| **Less inlining** | 74, 65, 84 | 221, 223, 222 | 1, 1, 2 |
+
+It costs 4% of the CPU and passed three times against one, so it stays. A node that has run for hours may be better off without it; that wasn't measured.
+
 ## Not built
 
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
@@ -243,7 +264,7 @@ at most (758b1f1). The same run then added 46 ms. That is one run each, and whet
 
 ## What limits it now
 
-CPU, and no one part of it. These are shares of one node's samples in `sale.json` at 50,000, where the cores are 89% busy and the p99 is 137 ms:
+CPU, and no one part of it. These are shares of one node's samples in `sale.json` at 50,000 in that fast hour, where the cores are 89% busy and the p99 is 137 ms:
 
 | | |
 | --- | --- |
