@@ -204,6 +204,9 @@ With less inlining the compiler is done after about 15 s, not 30. The evidence f
 The next day the host was much faster, and the same code gave 14 / 39 ms, with pauses of 12 ms. **The host's speed changes more
 from day to day than any one of these steps did**, so only runs made in turn can be compared.
 
+Decoding orders on demand, reading a long history record in growing steps (the 64 KB read was 7.9% of all allocation) and trimming the feed's
+pages weren't timed apart.
+
 We had planned flat arrays for open calls. One byte array for each call left two objects of its own, plus four in the HTTP client
 while it is in flight, and kept the code ordinary.
 
@@ -218,14 +221,17 @@ signatures were the cost. The profile and the collector's log showed three other
   captures, and commit as one. Such a callback is answered before it is saved. That is safe, since a new leader asks the gateway again.
 - Callbacks counted against the door's limit for new checkouts.
 
+These shortened the tail, and we showed no saving of CPU: a checkout took 688 and 719 us afterwards, on another machine.
+
 Sharing timers rounded the 25 ms wait for a lease up to 44 ms, and the simulation's `console` suite caught it at seed 344.
 
 ## 12. The feed after a failover, again
 
 One run of `sale-node-down.json` met every limit, but the gateway was still busy 70 s after the load had ended. The node that
-was killed had been reading the settlement feed. A model of the reader, now `FeedReaderTest`, showed what section 8's fix had left:
+was killed had probably been reading the settlement feed. A model of the reader, now `FeedReaderTest`, showed what section 8's fix had left:
 shards at the feed's end took most of the twelve calls, many for pages that didn't exist yet, and shards that began 25 s behind
 were still 20 s behind after 90 s. The earliest wanted page now goes first, so the groups merge and one reading serves all.
+The model shows the fault and the fix. That it was this run's cause is inferred: a second run before the fix killed another node, and didn't fall behind.
 
 ## 13. A node that starts took every core
 
