@@ -18,7 +18,34 @@ public final class Order implements Encodable {
 
     public record Leg(String seller, Split split) {}
 
-    private record Details(String shopper, String currency, String paymentMethod, List<Leg> legs) {}
+    private record Details(
+            String shopper,
+            String currency,
+            String paymentMethod,
+            int timeoutS,
+            boolean manualCapture,
+            List<Leg> legs) {
+        byte[] toBytes() {
+            return new Encoder()
+                    .text(shopper)
+                    .text(currency)
+                    .text(paymentMethod)
+                    .number(timeoutS)
+                    .flag(manualCapture)
+                    .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
+                    .toBytes();
+        }
+
+        static Details read(Decoder in) {
+            return new Details(
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.count(),
+                    in.flag(),
+                    in.list(from -> new Leg(from.text(), Split.read(from))));
+        }
+    }
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -34,14 +61,7 @@ public final class Order implements Encodable {
             boolean manualCapture,
             List<Leg> legs) {
         this(
-                new Encoder()
-                        .text(shopper)
-                        .text(currency)
-                        .text(paymentMethod)
-                        .number(timeoutS)
-                        .flag(manualCapture)
-                        .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
-                        .toBytes(),
+                new Details(shopper, currency, paymentMethod, timeoutS, manualCapture, legs).toBytes(),
                 timeoutS,
                 manualCapture,
                 legs.size());
@@ -54,7 +74,7 @@ public final class Order implements Encodable {
         this.legCount = legCount;
     }
 
-    /** It checks all of the binary form, so that nothing can fail later. */
+    /** Passes over all that {@link Details#read} will read, so that nothing can fail later, and makes no text. */
     public static Order read(Decoder in) {
         Decoder start = in.fork();
         int timeoutS = in.skipText().skipText().skipText().count();
@@ -68,16 +88,9 @@ public final class Order implements Encodable {
 
     private Details details() {
         if (details == null) {
-            Decoder in = new Decoder(bytes);
-            details = new Details(in.text(), in.text(), in.text(), readLegs(in));
+            details = Details.read(new Decoder(bytes));
         }
         return details;
-    }
-
-    private static List<Leg> readLegs(Decoder atTimeout) {
-        atTimeout.count();
-        atTimeout.flag();
-        return atTimeout.list(from -> new Leg(from.text(), Split.read(from)));
     }
 
     @Override
@@ -121,7 +134,7 @@ public final class Order implements Encodable {
         return total;
     }
 
-    /** The position of this seller's leg, or -1. */
+    /** The position of this seller's leg, or -1. An authorization's or a void's seller is empty, and decodes no leg. */
     public int legOf(String seller) {
         int leg = seller.isEmpty() ? -1 : legCount - 1;
         while (leg >= 0 && !legs().get(leg).seller.equals(seller)) {

@@ -40,8 +40,7 @@ public final class Driver {
     private final Map<String, Integer> openVoids = new HashMap<>();
 
     private final Recovery recovery;
-    private CaptureGroup latestGroup = new CaptureGroup();
-    private String latestGroupOwner = "";
+    private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private boolean ended;
 
     public Driver(
@@ -62,15 +61,7 @@ public final class Driver {
     public void start(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
         Resolution resolution = add(call, 0);
-        if (attemptsBefore == 0 && call.ref().kind() == OperationRef.Kind.CAPTURE) {
-            // A checkout's captures open one after the other, in one commit.
-            if (!latestGroupOwner.equals(call.ref().owner())) {
-                latestGroup = new CaptureGroup();
-                latestGroupOwner = call.ref().owner();
-            }
-            latestGroup.join();
-            resolution.group = latestGroup;
-        }
+        gatherer.opened(resolution, call.ref());
         resolution.startAfter(attemptsBefore == 0 ? 0 : Resolution.pauseMs(attemptsBefore - 1, loop.random()));
     }
 
@@ -114,7 +105,7 @@ public final class Driver {
             if (ref.kind() == OperationRef.Kind.VOID) {
                 openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
             }
-            stopGathering(resolution);
+            gatherer.release(resolution);
             resolution.end(true);
         }
     }
@@ -150,36 +141,14 @@ public final class Driver {
      */
     public boolean gather(Outcome outcome) {
         Resolution resolution = find(outcome.ref());
-        return resolution != null && gather(resolution, outcome);
-    }
-
-    private boolean gather(Resolution resolution, Outcome outcome) {
-        CaptureGroup group = resolution.group;
-        if (group == null || !group.isGathering() || outcome.result() != Outcome.Result.SUCCEEDED) {
-            return false;
-        }
-        if (!resolution.isOver()) {
-            resolution.succeed();
-            if (group.add(outcome)) {
-                stopGathering(resolution);
-            }
-        }
-        return true;
+        return resolution != null && gatherer.take(resolution, outcome);
     }
 
     /** A decision is true for ever, so one that comes after the tenure is passed on. A dead key's proof isn't. */
     void report(Resolution resolution, Outcome outcome) {
-        if (!gather(resolution, outcome) && (ended || !resolution.isOver())) {
-            stopGathering(resolution);
+        if (!gatherer.take(resolution, outcome) && (ended || !resolution.isOver())) {
+            gatherer.release(resolution);
             commit(Command.settle(outcome));
-        }
-    }
-
-    /** This call hasn't simply succeeded, so its siblings' successes shouldn't wait for it. */
-    void stopGathering(Resolution resolution) {
-        CaptureGroup group = resolution.group;
-        if (group != null && group.isGathering()) {
-            group.release(resolution.ref().owner(), this::commit);
         }
     }
 
@@ -195,7 +164,7 @@ public final class Driver {
         ended = true;
         recovery.end();
         open.forEach(resolution -> {
-            stopGathering(resolution);
+            gatherer.release(resolution);
             resolution.end(false);
         });
         open.clear();
@@ -203,6 +172,10 @@ public final class Driver {
 
     GatewayDesk desk() {
         return desk;
+    }
+
+    CaptureGatherer gatherer() {
+        return gatherer;
     }
 
     Pauses pauses() {

@@ -12,7 +12,6 @@ import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 
 /**
@@ -26,8 +25,6 @@ public final class GatewayWatch {
 
     /** About this many nodes offer the cluster a missing setting at each tick, however many there are. */
     private static final int OFFERS_PER_TICK = 3;
-
-    private static final Response NO_ANSWER = new Response(0, Headers.NONE, new byte[0]);
 
     private final GatewayTerms terms;
     private final Lane lane;
@@ -56,7 +53,7 @@ public final class GatewayWatch {
             if (proved.contains(place)) {
                 endpoint.send(request, timeoutMs, then);
             } else {
-                caller.loop().execute(() -> then.accept(NO_ANSWER));
+                caller.loop().execute(() -> then.accept(Response.NO_ANSWER));
             }
         };
     }

@@ -37,8 +37,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long firstWindowEndMs;
 
-    @Nullable
-    CaptureGroup group;
+    CaptureGatherer.@Nullable Group group;
 
     private long safeUntilMs;
     private long lastSentMs;
@@ -241,7 +240,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
 
     private void retry(long atLeastMs) {
         if (!over) {
-            driver.stopGathering(this);
+            driver.gatherer().release(this);
             pause(atLeastMs);
         }
     }

@@ -68,7 +68,8 @@ abstract class BookTenure implements Tenure, Effects {
     /** Why a command that would start this saga is refused, or null. Whatever helps to finish an open one gets through. */
     @Nullable
     Answer refusal(String key) {
-        return book.find(key) == null ? refusalOfNew(key) : null;
+        Answer refusal = refusalOfNew(key);
+        return refusal != null && book.find(key) == null ? refusal : null;
     }
 
     @Nullable
