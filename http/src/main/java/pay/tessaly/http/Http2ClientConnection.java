@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Makes calls over one HTTP/2 connection. */
-final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exchange> implements ClientConnection {
+final class Http2ClientConnection extends Http2Session<Call> implements ClientConnection {
     /** Answers may rightly be held for a minute, so only an unanswered ping shows that a connection is dead. */
     private static final long PING_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -32,17 +32,6 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
     private long usedAtNs = quietSinceNs;
     /** No call is due before this, so most sweeps skip the streams. */
     private long earliestDeadlineNs = Long.MAX_VALUE;
-
-    static final class Exchange extends Http2Stream {
-        final Call call;
-        int status;
-        Headers headers = Headers.NONE;
-
-        Exchange(int id, Call call) {
-            super(id);
-            this.call = call;
-        }
-    }
 
     Http2ClientConnection(Channel channel, Origin origin, Runnable onRoom) {
         super(channel);
@@ -68,24 +57,24 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
 
     @Override
     public void begin(Request request, Call call) {
-        var exchange = new Exchange(nextStreamId, call);
+        call.id = nextStreamId;
         nextStreamId += 2;
         usedSinceSweep = true;
         draining = nextStreamId > LAST_STREAM_ID;
-        streams.put(exchange.id, exchange);
+        streams.put(call.id, call);
         earliestDeadlineNs = Math.min(earliestDeadlineNs, call.deadlineNs);
         headerBlock.accept(":method", request.method());
         headerBlock.accept(":scheme", origin.scheme());
         headerBlock.accept(":authority", origin.authority());
         headerBlock.accept(":path", origin.resolve(request.target()));
         request.headers().forEach(headerBlock);
-        send(exchange, request.body());
+        send(call, request.body());
     }
 
     @Override
-    void onBodySent(Exchange exchange) {
-        exchange.outgoing = BodyBuffer.EMPTY;
-        exchange.sentBytes = 0;
+    void onBodySent(Call call) {
+        call.outgoing = BodyBuffer.EMPTY;
+        call.sentBytes = 0;
     }
 
     @Override
@@ -101,17 +90,17 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
 
     @Override
     void onHeaders(int streamId, Http2Headers headers, boolean endStream) throws Http2Exception {
-        Exchange exchange = streams.get(streamId);
-        if (exchange == null) {
+        Call call = streams.get(streamId);
+        if (call == null) {
             return;
         }
         // Informational answers come before the real one, and trailers after it.
-        if (exchange.status < 200) {
-            exchange.status = parseStatus(headers);
-            exchange.headers = new Http2HeadersView(headers);
+        if (call.status < 200) {
+            call.status = parseStatus(headers);
+            call.headers = new Http2HeadersView(headers);
         }
         if (endStream) {
-            complete(exchange);
+            complete(call);
         }
     }
 
@@ -124,43 +113,41 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
     }
 
     @Override
-    void onData(Exchange exchange, ByteBuf data, boolean endStream) {
-        if (exchange.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
-            cancel(exchange);
+    void onData(Call call, ByteBuf data, boolean endStream) {
+        if (call.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
+            cancel(call);
             return;
         }
-        exchange.incoming().append(data);
+        call.incoming().append(data);
         if (endStream) {
-            complete(exchange);
+            complete(call);
         }
     }
 
-    private void complete(Exchange exchange) {
-        if (exchange.unsentBytes() > 0) {
-            writer.reset(exchange.id, Http2Error.CANCEL);
+    private void complete(Call call) {
+        if (call.unsentBytes() > 0) {
+            writer.reset(call.id, Http2Error.CANCEL);
         }
-        remove(exchange);
-        exchange.call.finish(
-                exchange.status < 200
-                        ? Response.NO_ANSWER
-                        : new Response(exchange.status, exchange.headers, exchange.takeIncoming()));
+        remove(call);
+        call.finish(
+                call.status < 200 ? Response.NO_ANSWER : new Response(call.status, call.headers, call.takeIncoming()));
     }
 
-    private void cancel(Exchange exchange) {
-        writer.reset(exchange.id, Http2Error.CANCEL);
-        fail(exchange);
+    private void cancel(Call call) {
+        writer.reset(call.id, Http2Error.CANCEL);
+        fail(call);
     }
 
-    private void fail(Exchange exchange) {
-        remove(exchange);
-        exchange.call.finish(Response.NO_ANSWER);
+    private void fail(Call call) {
+        remove(call);
+        call.finish(Response.NO_ANSWER);
     }
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-        Exchange exchange = streams.get(streamId);
-        if (exchange != null) {
-            fail(exchange);
+        Call call = streams.get(streamId);
+        if (call != null) {
+            fail(call);
         }
     }
 
@@ -176,9 +163,9 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
 
     private void failAbove(int streamId) {
         draining = true;
-        for (Exchange exchange : List.copyOf(streams.values())) {
-            if (exchange.id > streamId) {
-                fail(exchange);
+        for (Call call : List.copyOf(streams.values())) {
+            if (call.id > streamId) {
+                fail(call);
             }
         }
     }
@@ -217,11 +204,11 @@ final class Http2ClientConnection extends Http2Session<Http2ClientConnection.Exc
 
     private void cancelOverdue(long nowNs) {
         earliestDeadlineNs = Long.MAX_VALUE;
-        for (Exchange exchange : List.copyOf(streams.values())) {
-            if (exchange.call.deadlineNs <= nowNs) {
-                cancel(exchange);
+        for (Call call : List.copyOf(streams.values())) {
+            if (call.deadlineNs <= nowNs) {
+                cancel(call);
             } else {
-                earliestDeadlineNs = Math.min(earliestDeadlineNs, exchange.call.deadlineNs);
+                earliestDeadlineNs = Math.min(earliestDeadlineNs, call.deadlineNs);
             }
         }
     }

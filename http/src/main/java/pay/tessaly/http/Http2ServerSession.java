@@ -34,7 +34,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         boolean answered;
 
         Exchange(int id, Http2Headers headers) {
-            super(id);
+            this.id = id;
             this.bodiless = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
             this.target = Objects.toString(headers.path(), "");
             this.headers = headers;

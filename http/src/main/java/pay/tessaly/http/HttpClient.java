@@ -7,6 +7,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class HttpClient implements AutoCloseable {
     private final EventLoop loop;
     private final Dialer dialer;
     private final Protocol protocol;
+    private final Executor guard;
     private final int connectionsMax;
     private final int callsPerConnection;
     private final List<Pooled> pool = new ArrayList<>();
@@ -51,12 +53,21 @@ public final class HttpClient implements AutoCloseable {
         this(loop, base, tls, Protocol.HTTP_2);
     }
 
-    /** @param tls for an https URL: from {@link Tls#forClient}, or null for {@link Trust}'s authorities */
+    /** A client that logs a callback's exception, and goes on with its other calls. */
     public HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol) {
+        this(loop, base, tls, protocol, HttpClient::runOrLog);
+    }
+
+    /**
+     * @param tls for an https URL: from {@link Tls#forClient}, or null for {@link Trust}'s authorities
+     * @param guard runs each callback at once, and lets no exception out
+     */
+    public HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol, Executor guard) {
         Origin origin = Origin.of(base);
         this.loop = loop;
         this.dialer = new Dialer(loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null);
         this.protocol = protocol;
+        this.guard = guard;
         this.connectionsMax = protocol == Protocol.HTTP_2 ? 128 : 4096;
         this.callsPerConnection = protocol == Protocol.HTTP_2 ? Http2Session.STREAMS_MAX : 1;
     }
@@ -70,7 +81,8 @@ public final class HttpClient implements AutoCloseable {
             throw new IllegalStateException("A client may be used on its own event loop only");
         }
         long nowNs = System.nanoTime();
-        var call = new Call(nowNs + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, Integer.MAX_VALUE)), onResponse);
+        var call = new Call(
+                nowNs + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, Integer.MAX_VALUE)), guard, onResponse);
         ClientConnection connection = waiting.isEmpty() ? withRoom() : null;
         if (connection != null) {
             connection.begin(request, call);
@@ -207,6 +219,14 @@ public final class HttpClient implements AutoCloseable {
         List.copyOf(pool).forEach(pooled -> pooled.connection.sweep(nowNs));
         writeWaiting();
         grow(nowNs);
+    }
+
+    private static void runOrLog(Runnable callback) {
+        try {
+            callback.run();
+        } catch (RuntimeException e) {
+            LOG.error("A call's callback failed", e);
+        }
     }
 
     private static SslContext orStandardTrust(@Nullable SslContext tls, Protocol protocol) {

@@ -1,6 +1,7 @@
 package pay.tessaly.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -64,6 +65,34 @@ class HttpClientTest {
                 .allMatch(call -> call.join().status() == 0);
         assertThat(fixture.post(client, "/slow", BODY).status()).isEqualTo(200);
         assertThat(fixture.handled).hasValue(3);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCallbackThatThrowsLeavesOtherCallsAlone(Protocol protocol) {
+        HttpClient client = fixture.client(protocol);
+        var slow = fixture.send(client, Request.get("/slow", Headers.NONE), 20_000);
+        fixture.clientLoop.execute(() -> client.send(Request.get("/", Headers.NONE), 20_000, _ -> {
+            throw new IllegalStateException("planted");
+        }));
+        assertThat(slow.join().status()).isEqualTo(200);
+        assertThat(fixture.handled).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theGuardSeesACallbacksException(Protocol protocol) {
+        var caught = new CompletableFuture<Throwable>();
+        var client = new HttpClient(
+                fixture.clientLoop,
+                fixture.url(""),
+                null,
+                protocol,
+                callback -> caught.complete(catchThrowable(callback::run)));
+        fixture.clientLoop.execute(() -> client.send(Request.get("/", Headers.NONE), 20_000, answer -> {
+            throw new IllegalStateException("planted at " + answer.status());
+        }));
+        assertThat(caught.join()).hasMessage("planted at 200");
     }
 
     @Test

@@ -94,14 +94,14 @@ public final class NodeCommand implements Callable<Integer> {
                 config,
                 host,
                 lane -> options.gateways.stream()
-                        .map(url -> endpoint(loops.get(lane), url))
+                        .map(url -> endpoint(loops.get(lane), url, Protocol.HTTP_2))
                         .toList(),
-                (lane, origin) -> new HttpReceiver(new HttpClient(loops.get(lane), origin, null, Protocol.HTTP_1_1)),
+                (lane, origin) -> new HttpReceiver(client(loops.get(lane), origin, Protocol.HTTP_1_1)),
                 SandboxRoutes.at(
                         System.getenv(SandboxRoutes.URL_VARIABLE),
                         config.adminKey(),
                         url -> loops.stream()
-                                .map(loop -> endpoint(new HttpClient(loop, url, null, Protocol.HTTP_1_1)))
+                                .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
                                 .toList()));
         watchExpiry(server, clients, "clients");
         watchExpiry(server, peers, "nodes");
@@ -138,19 +138,18 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url) {
-        return endpoint(new HttpClient(loop, url, null));
+    private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
+        return new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
     }
 
-    private static HttpGateway.Endpoint endpoint(HttpClient client) {
-        return (request, timeoutMs, then) ->
-                client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
+    private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
+        return client(loop, url, protocol)::send;
     }
 
     private record HttpReceiver(HttpClient client) implements Receiver {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
-            client.send(request, timeoutMs, response -> Fatal.runOrHalt(() -> then.accept(response)));
+            client.send(request, timeoutMs, then);
         }
 
         @Override
