@@ -7,6 +7,6 @@ mvn -B -q -T 1C -Dquick -pl simulation -am package </dev/null >&2
 classpath=simulation/target/quick/classes:$(<simulation/target/quick/classpath)
 
 simulate() {
-  "$JAVA_HOME/bin/java" -ea:io.microraft... -XX:+UseParallelGC -Xmn1g -Xmx8g --sun-misc-unsafe-memory-access=allow \
-    -cp "$1" pay.tessaly.simulation.SimulateCommand "${@:2}"
+  "$JAVA_HOME/bin/java" -ea:io.microraft... -XX:+UseParallelGC -Xmn1g -Xmx8g -XX:+ExitOnOutOfMemoryError \
+    --sun-misc-unsafe-memory-access=allow -cp "$1" pay.tessaly.simulation.SimulateCommand "${@:2}"
 }

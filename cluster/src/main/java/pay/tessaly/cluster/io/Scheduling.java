@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
 public final class Scheduling {
     private static final Logger LOG = LoggerFactory.getLogger(Scheduling.class);
     private static final int NICE = 8;
-    private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
+
+    /** The launcher decides, since the compiler's options depend on it too. */
+    private static final boolean NO_SPARE_CORE = Boolean.getBoolean("tpay.noSpareCore");
 
     /** A quarter of a core that a lane keeps busy. With much less, a node that starts under load would stay cold. */
     private static final int COMPILER_NICE = 5;
