@@ -24,7 +24,7 @@ final class Call extends Http2Stream {
     void finish(Response response) {
         Consumer<Response> callback = onResponse;
         if (callback != null) {
-            // The collector would keep whatever a call refers to that has waited long enough to be old.
+            // A call that waited long is in the old space, where it would keep its headers alive even once it is dead.
             headers = Headers.NONE;
             onResponse = null;
             guard.execute(() -> callback.accept(response));

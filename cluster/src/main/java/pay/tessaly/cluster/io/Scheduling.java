@@ -23,8 +23,8 @@ public final class Scheduling {
     private static final Logger LOG = LoggerFactory.getLogger(Scheduling.class);
     private static final int NICE = 8;
 
-    /** The launcher decides, since the compiler's options depend on it too. */
-    private static final boolean NO_SPARE_CORE = Boolean.getBoolean("tpay.noSpareCore");
+    /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
+    private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
 
     /** A quarter of a core that a lane keeps busy. With much less, a node that starts under load would stay cold. */
     private static final int COMPILER_NICE = 5;

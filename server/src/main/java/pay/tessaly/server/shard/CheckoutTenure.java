@@ -84,6 +84,7 @@ final class CheckoutTenure extends BookTenure {
         };
     }
 
+    /** Unlike {@link #refusal}, it always searches, so that the other replicas needn't. */
     private @Nullable Answer screenSubmit(String id, Encoder logged) {
         if (orchestrator.find(id) != null) {
             return null;
