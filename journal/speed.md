@@ -262,6 +262,36 @@ failover and the [quiet day](quiet-day.md). The extra CPU is probably the inlini
 
 It costs 4% of the CPU and passed three times against one, so it stays. A node that has run for hours may be better off without it; that wasn't measured.
 
+## 15. Why a long run's last minute is slower
+
+It was slower in both 15-minute runs of 0.2.0. We suspected the heap, and compaction. A third run, of 1e8ae2c, was profiled for 40 s on one node in its
+third and its fourteenth minute. We spoiled its end by mistake, so it has no verdict. Pauses stayed at 14 to 17 ms throughout, and the heap after
+them grew by 50 MB. Only two things took a larger share of the CPU:
+
+| Share of a node's samples | Early | Late | Why |
+| --- | --- | --- | --- |
+| Looking an id up in the index | 4.7% | 7.7% | A new id is checked against the filter of each of a shard's tables, and there are four or five by then |
+| Writing files | 1.0% | 2.7% | Nearly all of the rise is the kernel clearing new pages for its cache, which is slow on this virtual machine when they have never been used |
+
+That is about 5% more CPU, which matters only to a node near its limit. The first part is bounded by the number of tables, which compaction holds at about six.
+It is mostly the price of [keeping the filters in a cache](index-memory.md), and we left it: the other choice was memory that grows for ever.
+The host mattered more. While it stole 30 to 50 s a minute, a typical second's submit p99 was 33 to 45 ms, and it was 29 to 32 in the later minutes, when it stole under 5.
+
+## 16. Two objects fewer for a waiting call (ff55125)
+
+A class histogram under the sale had 22,000 each of four classes that a waiting HTTP call kept, beside its two in the driver. A call is now its own
+HTTP/2 stream, and the node's halt on an exception belongs to the client, not to a wrapper for each call. The sale at 30,000, cut to 65 s, in turn:
+
+| | Median pause of the middle node, ms | Added p50 | Added p99 | CPU a checkout, us | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| Before (1e8ae2c) | 25.0, 15.5, 13.9 | 98, 68, 46 | 253, 158, 107 | 369, 385, 391 | 62, 27, 3 |
+| After | 13.9, 12.5, 12.9 | 87, 49, 43 | 219, 119, 94 | 367, 382, 395 | 28, 1, 2 |
+
+The old code lost more to the host in every pair, so only the last pair is fair: pauses about a tenth shorter. We had expected a fifth, from the count of objects.
+
+We also profiled allocation, hoping for fewer pauses. It is as flat as the CPU: no site is above 4.3%. The node that reads the settlement feed collects
+half as often again as the others, and the feed's parsing and slicing are about a fifth of what it allocates. We changed nothing there.
+
 ## Not built
 
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
