@@ -50,6 +50,7 @@ public final class Consensus {
     private static final long MAX_FAILING_MS = 300;
 
     private static final long MAX_LAG_ENTRIES = 4;
+    private static final int ENTRIES_AN_APPEND = 32;
     private static final byte[] NO_COMMANDS = {};
     private static final int TRIM_EVERY_ENTRIES = 2048;
 
@@ -132,7 +133,7 @@ public final class Consensus {
                 .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
                 .setLeaderElectionTimeoutMillis(150 * Tasks.SPEED_UP)
                 .setMaxPendingLogEntryCount(1000)
-                .setAppendEntriesRequestBatchSize(32)
+                .setAppendEntriesRequestBatchSize(ENTRIES_AN_APPEND)
                 .setCommitCountToTakeSnapshot(trimEvery)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(3600)
@@ -165,6 +166,11 @@ public final class Consensus {
     /** For a leader: whether this follower is alive and has nearly the whole log. */
     public boolean isCurrent(int follower) {
         return followers.isAt(follower, log.last().index() - MAX_LAG_ENTRIES, loop.nowMs());
+    }
+
+    /** For a leader: whether this follower is alive, and the append that a hand-over starts with would give it the whole log. */
+    public boolean canTakeOver(int follower) {
+        return followers.isAt(follower, log.last().index() - ENTRIES_AN_APPEND, loop.nowMs());
     }
 
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */

@@ -141,14 +141,19 @@ final class Voter implements Consensus.Owner {
         }
     }
 
+    /** A successor that trails is probably short of CPU, so it is spared, unless a move is waiting for this seat. */
     private void considerHandingOver(Leadership current, Consensus group) {
         boolean leaving = shared.departure().hasBegun();
+        boolean moving = shard().isMoving(slot);
         int successor = succession().stream()
-                .filter(other -> other != slot && group.isCurrent(other) && (leaving || other == shard().preferred()))
+                .filter(other -> other != slot && (leaving || other == shard().preferred()))
+                .filter(moving ? group::canTakeOver : group::isCurrent)
                 .findFirst()
                 .orElse(Shard.NO_SLOT);
         if (successor == Shard.NO_SLOT) {
-            postponeHandBack();
+            if (!moving) {
+                postponeHandBack();
+            }
         } else if (leaving ? mayLeave(current) : mayHandBack(current)) {
             current.windDown(() -> {
                 endLeadership(successor);

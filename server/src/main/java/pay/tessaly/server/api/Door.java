@@ -25,6 +25,8 @@ final class Door {
     private double tokens = MIN_PER_MS * BURST_MS;
     private double overfills;
     private long updatedMs;
+    private long firstMs = Long.MAX_VALUE;
+    private boolean hasBeenSlow;
 
     Door(Queues queues, long nowMs) {
         this.queues = queues;
@@ -37,13 +39,18 @@ final class Door {
 
     /** @param shards how many there are of its kind */
     boolean admits(int shard, int shards, long nowMs) {
+        boolean slow = queues.wereSlowLately(nowMs);
+        firstMs = Math.min(firstMs, nowMs);
+        if (slow && !hasBeenSlow) {
+            hasBeenSlow = true;
+            forgetTimeBeforeFirst(nowMs);
+        }
         if (nowMs > updatedMs) {
             averagePerMs *= Math.exp((updatedMs - nowMs) / AVERAGE_OVER_MS);
             double allowedPerMs = Math.max(MIN_PER_MS, MAX_RISE * averagePerMs);
             tokens = Math.min(allowedPerMs * BURST_MS, tokens + allowedPerMs * (nowMs - updatedMs));
             updatedMs = nowMs;
         }
-        boolean slow = queues.wereSlowLately(nowMs);
         boolean overfilling = slow && queues.isFull(shard, shards);
         if ((slow && tokens < 1) || (overfilling && overfills < 1)) {
             return false;
@@ -52,5 +59,10 @@ final class Door {
         tokens = Math.max(0, tokens - 1);
         averagePerMs += 1 / AVERAGE_OVER_MS;
         return true;
+    }
+
+    /** A node that has just started is given its share of the clients at once, and is cold. That share is no surge. */
+    private void forgetTimeBeforeFirst(long nowMs) {
+        averagePerMs /= 1 - Math.exp(-Math.max(Queues.SLOW_MS, nowMs - firstMs) / AVERAGE_OVER_MS);
     }
 }

@@ -74,6 +74,15 @@ class DoorTest {
     }
 
     @Test
+    void aNodeThatHasJustStartedKeepsTheTrafficThatItWasGivenAndTakesNoSurge() {
+        nowMs = 5000;
+        offer(4, 150);
+        saveOne(101);
+        assertThat(offer(4, 3000)).isEqualTo(12_000);
+        assertThat(offer(40, 1000)).isBetween(5000, 8500);
+    }
+
+    @Test
     void aStallMayOverfillAQueueWithWhatUsuallyArrivesInOneButOverloadMayNot() {
         offer(4, 20_000);
         saveOne(101);
