@@ -85,10 +85,6 @@ public record Shard(
         return slotOf(node) != NO_SLOT || (move != null && (move.from.equals(node) || move.to.equals(node)));
     }
 
-    public boolean isMoving(int slot) {
-        return move != null && move.slot() == slot;
-    }
-
     public boolean isMovingTo(String node) {
         return move != null && move.to.equals(node);
     }

@@ -82,7 +82,7 @@ final class Leaders {
                     .min(Comparator.comparingDouble(slot -> costOfOneMore(at(shard, slot))))
                     // With every seat on a draining node, a move must still be able to get past the leader.
                     .or(() -> shard.succession().stream()
-                            .filter(slot -> !shard.isMoving(slot))
+                            .filter(slot -> !isMoving(shard, slot))
                             .findFirst())
                     .ifPresent(slot -> prefer(shard.index(), slot));
         }
@@ -149,7 +149,11 @@ final class Leaders {
     }
 
     private boolean isFit(Shard shard, int slot) {
-        return !shard.isMoving(slot) && mayLead.test(at(shard, slot).node);
+        return !isMoving(shard, slot) && mayLead.test(at(shard, slot).node);
+    }
+
+    private static boolean isMoving(Shard shard, int slot) {
+        return shard.move() != null && shard.move().slot() == slot;
     }
 
     private void prefer(int index, int slot) {

@@ -42,6 +42,9 @@ final class Voter implements Consensus.Owner {
 
     private static final long HAND_BACK_MIN_MS = 1000;
 
+    /** A busy successor falls behind for a moment again and again, which must not put its turn off for ever. */
+    private static final long MAX_LAPSE_MS = 1000;
+
     private final Lane lane;
     private final Replicas.Shared shared;
     private final Replica replica;
@@ -55,6 +58,7 @@ final class Voter implements Consensus.Owner {
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
     private long handBackAtMs = Long.MIN_VALUE;
+    private long successorSeenMs;
 
     Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
         this.lane = lane;
@@ -63,6 +67,7 @@ final class Voter implements Consensus.Owner {
         this.log = log;
         this.shardId = shard.id();
         this.slot = slot;
+        successorSeenMs = lane.loop().nowMs();
         epoch = shard.seats().get(slot).epoch();
         acceptsLoss = shared.lossConsent().take(shardId);
         rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
@@ -141,20 +146,26 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    /** A successor that trails is probably short of CPU, so it is spared, unless a move is waiting for this seat. */
+    /** A leader that is leaving takes whichever peer keeps up. Any other waits for the preferred one, which may always trail. */
     private void considerHandingOver(Leadership current, Consensus group) {
         boolean leaving = shared.departure().hasBegun();
-        boolean moving = shard().isMoving(slot);
+
         int successor = succession().stream()
-                .filter(other -> other != slot && (leaving || other == shard().preferred()))
-                .filter(moving ? group::canTakeOver : group::isCurrent)
+                .filter(other -> other != slot
+                        && (leaving
+                                ? group.isCurrent(other)
+                                : other == shard().preferred() && group.canTakeOver(other)))
                 .findFirst()
                 .orElse(Shard.NO_SLOT);
+        long nowMs = lane.loop().nowMs();
         if (successor == Shard.NO_SLOT) {
-            if (!moving) {
+            if (nowMs - successorSeenMs > MAX_LAPSE_MS) {
                 postponeHandBack();
             }
-        } else if (leaving ? mayLeave(current) : mayHandBack(current)) {
+            return;
+        }
+        successorSeenMs = nowMs;
+        if (leaving ? mayLeave(current) : mayHandBack(current)) {
             current.windDown(() -> {
                 endLeadership(successor);
                 group.handOver(successor);

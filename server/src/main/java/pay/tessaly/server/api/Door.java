@@ -12,6 +12,9 @@ final class Door {
     /** Any lane can do this much. */
     private static final double MIN_PER_MS = 2;
 
+    /** A node that has just started is given its share of the clients at once, which is no surge. Its average takes this long to show that. */
+    private static final long LEARNING_MS = 10_000;
+
     /** What arrived during a pause of this length still gets in. */
     private static final double BURST_MS = 400;
 
@@ -26,7 +29,6 @@ final class Door {
     private double overfills;
     private long updatedMs;
     private long firstMs = Long.MAX_VALUE;
-    private boolean hasBeenSlow;
 
     Door(Queues queues, long nowMs) {
         this.queues = queues;
@@ -39,30 +41,22 @@ final class Door {
 
     /** @param shards how many there are of its kind */
     boolean admits(int shard, int shards, long nowMs) {
-        boolean slow = queues.wereSlowLately(nowMs);
-        firstMs = Math.min(firstMs, nowMs);
-        if (slow && !hasBeenSlow) {
-            hasBeenSlow = true;
-            forgetTimeBeforeFirst(nowMs);
-        }
         if (nowMs > updatedMs) {
             averagePerMs *= Math.exp((updatedMs - nowMs) / AVERAGE_OVER_MS);
             double allowedPerMs = Math.max(MIN_PER_MS, MAX_RISE * averagePerMs);
             tokens = Math.min(allowedPerMs * BURST_MS, tokens + allowedPerMs * (nowMs - updatedMs));
             updatedMs = nowMs;
         }
+        boolean slow = queues.wereSlowLately(nowMs);
+        firstMs = Math.min(firstMs, nowMs);
+        boolean surging = slow && tokens < 1 && nowMs - firstMs >= LEARNING_MS;
         boolean overfilling = slow && queues.isFull(shard, shards);
-        if ((slow && tokens < 1) || (overfilling && overfills < 1)) {
+        if (surging || (overfilling && overfills < 1)) {
             return false;
         }
         overfills = Math.min(averagePerMs * OVERFILL_MS, overfills + (overfilling ? -1 : OVERFILL_SHARE));
         tokens = Math.max(0, tokens - 1);
         averagePerMs += 1 / AVERAGE_OVER_MS;
         return true;
-    }
-
-    /** A node that has just started is given its share of the clients at once, and is cold. That share is no surge. */
-    private void forgetTimeBeforeFirst(long nowMs) {
-        averagePerMs /= 1 - Math.exp(-Math.max(Queues.SLOW_MS, nowMs - firstMs) / AVERAGE_OVER_MS);
     }
 }

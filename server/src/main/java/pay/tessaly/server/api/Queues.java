@@ -12,7 +12,7 @@ final class Queues {
     private static final int MIN_WAITING_PER_SHARD = 32;
 
     /** A burst that is saved within this is no overload, whatever its size. */
-    static final long SLOW_MS = 100;
+    private static final long SLOW_MS = 100;
 
     private static final long LATELY_MS = 5000;
 

@@ -74,11 +74,12 @@ class DoorTest {
     }
 
     @Test
-    void aNodeThatHasJustStartedKeepsTheTrafficThatItWasGivenAndTakesNoSurge() {
-        nowMs = 5000;
-        offer(4, 150);
-        saveOne(101);
-        assertThat(offer(4, 3000)).isEqualTo(12_000);
+    void aNodeThatHasJustStartedKeepsTheTrafficThatItIsGivenAndThenTakesNoSurge() {
+        nowMs = 60_000;
+        for (int second = 0; second < 15; second++) {
+            saveOne(101);
+            assertThat(offer(4, 1000)).isEqualTo(4000);
+        }
         assertThat(offer(40, 1000)).isBetween(5000, 8500);
     }
 
@@ -93,6 +94,8 @@ class DoorTest {
 
     @Test
     void itOpensOnceSavingHasBeenQuickForAWhile() {
+        offer(1, 1);
+        nowMs += 20_000;
         saveOne(101);
         assertThat(offer(40, 5000)).isLessThan(15_000);
         assertThat(offer(40, 1000)).isEqualTo(40_000);

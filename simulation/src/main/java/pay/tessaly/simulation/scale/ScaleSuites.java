@@ -17,7 +17,16 @@ public final class ScaleSuites {
                 new Listed(new Suite("moves", Shape::small, world -> standard(world, new Operator(world))), 60),
                 new Listed(new Suite("death", Death::shape, world -> payments(world, 100, new Death(world))), 10),
                 new Listed(
-                        new Suite("busy-drain", BusyDrain::shape, world -> payments(world, 5, new BusyDrain(world))),
+                        new Suite(
+                                "busy-drain",
+                                TrailingSuccessor::shape,
+                                world -> payments(world, 5, TrailingSuccessor.inDrain(world))),
+                        2),
+                new Listed(
+                        new Suite(
+                                "busy-return",
+                                TrailingSuccessor::shape,
+                                world -> payments(world, 5, TrailingSuccessor.afterRestart(world))),
                         2),
                 new Listed(
                         new Suite(
