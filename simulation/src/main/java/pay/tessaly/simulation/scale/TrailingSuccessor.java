@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.scale;
 
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
@@ -24,7 +25,7 @@ public final class TrailingSuccessor implements Scenario {
 
     private final World world;
     private final Timeline time;
-    private Runnable endDelay = () -> {};
+    private boolean handedOver;
 
     public static Shape shape(Timeline time) {
         return Shape.small(time)
@@ -38,15 +39,10 @@ public final class TrailingSuccessor implements Scenario {
         this.world = world;
         time = world.time();
         time.afterMs(START_MS, () -> start.accept(this));
-        time.afterMs(DONE_BY_MS, () -> {
-            Inspection replica = preferred().node().inspect(shard().id());
-            Violation.unless(
-                    replica != null && replica.leading() && shard().move() == null,
-                    "%s doesn't lead %s, or it is still moving",
-                    preferred(),
-                    shard());
-            endDelay.run();
-        });
+        time.afterMs(
+                DONE_BY_MS,
+                () -> Violation.unless(
+                        handedOver, "the successor has yet to lead, or a seat has yet to move: %s", shard()));
     }
 
     static Scenario inDrain(World world) {
@@ -67,20 +63,30 @@ public final class TrailingSuccessor implements Scenario {
         if (preferred().equals(leader)) {
             time.afterMs(10, () -> delaySuccessorOf(leader));
         } else {
-            delayPreferred();
+            delayPreferredUntilItLeads(() -> !shard().involves(leader.name()));
         }
     }
 
     private void restart() {
         Machine leader = preferred();
-        delayPreferred();
         leader.kill();
-        time.afterMs(2000, leader::start);
+        time.afterMs(2000, () -> {
+            leader.start();
+            delayPreferredUntilItLeads(() -> preferred().equals(leader));
+        });
     }
 
-    private void delayPreferred() {
-        endDelay = world.wires()
-                .add(new Wires.Trouble(Set.of(preferred()), Set.copyOf(world.machines()), 0, MOST_DELAY_MS, false));
+    private void delayPreferredUntilItLeads(BooleanSupplier also) {
+        Machine successor = preferred();
+        Runnable endDelay = world.wires()
+                .add(new Wires.Trouble(Set.of(successor), Set.copyOf(world.machines()), 0, MOST_DELAY_MS, false));
+        time.repeat(100, () -> !handedOver, () -> {
+            Inspection replica = successor.isUp() ? successor.node().inspect(shard().id()) : null;
+            if (replica != null && replica.leading() && also.getAsBoolean()) {
+                handedOver = true;
+                endDelay.run();
+            }
+        });
     }
 
     private Machine preferred() {
