@@ -154,6 +154,7 @@ unpushed commits on top of the one named.
 | 23 | 4d00bb1, now with the check of legs | 808 | all, 3 at once | 1 to 6 | None broken in 42,821 payments; 195 s |
 | 24 | The same, upgraded from 208facb | 909 | `callbacks`, `rolling` | 6 at first | None broken in 18,169 payments |
 | 25 | 758b1f1 | 1010 | all, 3 at once | 7 to 12 | None broken in 43,689 payments; 197 s, with 9 of 33,225 shoppers left out, all in `callbacks` |
+| 26 | 73518e9, upgraded from 1e8ae2c | 1111 | all, 3 at once | 2 to 12 | None broken in 43,015 payments; 195 s, with 1 of 32,771 shoppers left out. The processes' arguments showed mixed builds in `callbacks` and `rolling`, and only the new one elsewhere |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
