@@ -30,6 +30,7 @@ may always look slow.
 
 It doesn't see the checkout shards' own backlog, only that of the lane that it shares with some. Submits were refused for
 slow commits in a few seconds during runs, and also in seconds without one; on that machine I couldn't tell the two apart.
+On a quiet one, a run beside 15,000 checkouts a second had none refused.
 
 ## Holds have ids
 

@@ -46,6 +46,7 @@ position a shard, and with no webhook nothing runs.
   second start every payment would have been missing. A feed is now named by its first row.
 - **Totals of matched rows are equal by construction**, so alone they prove little. The real check is the clearing
   account, which has no consistent cut under load. It is compared whenever every shard is at rest in two looks.
+- **Catching up at a healthy gateway** took 6.2 s for 584,186 rows, the last 424,000 at 170,000 a second. A patched build held it back during a sale, and then let it go.
 - **Catching up starts slowly at a slow gateway.** A backlog of 1,455,987 rows took 38 s, with reads
   taking 450 ms at the median and the nodes starved of CPU. The first 420,000 rows took 25 s, while the read-ahead
   widened and one page timed out; the rest took 13 s.

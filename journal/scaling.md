@@ -5,7 +5,7 @@ power cut, real networks, and the capacity of 1,000 nodes. "Shared" means that o
 
 ## Simulation: 10, 100 and 1,000 nodes
 
-The figures are in `docs/scaling.md` (commit `23d7b5e`, one seed each). Nothing failed. Whole placements, heartbeats and
+This was at `23d7b5e`, with one seed each; `docs/scaling.md` has the present figures. Nothing failed. Whole placements, heartbeats and
 the founder's answers had been bounded beforehand, from arithmetic: see `placement.md`.
 
 - The directory's leader is the one node whose cost grows: 268, 614 and 3,101 packets a second.
@@ -125,3 +125,60 @@ garbage in its 2 GB heap, and the tools took 9 cores. A larger heap is the next 
 
 **Unexplained:** three heavily overloaded runs (two restarts at 22,000 and that ramp) were still in the audit's last phase after 80
 to 110 s, where others took 15 to 50, and were stopped. Two more timed out at `16e8cca` without saying where. Their audits are unknown.
+
+That curve was 11,800, 22,200, 47,400 and 66,000. The 6 nodes of 4 cores added 337 ms at p99, and the 3 of 7 accepted 96.9% of 70,000.
+
+# Version 0.2.1
+
+All drills ran again, since small nodes had been given new settings. The settings are those above, with these differences. The ones marked † in
+the manual ran at 36ee90d or 356dcff. `no-directory`, `no-ledger`, `two-down` and the 9 nodes' `zone` had the default settings, and ran beside each other or
+five simulations. The second run of 3 nodes ran beside another drill, with 3 s stolen by the host where the first had 75. Two drills showed faults.
+
+## A drain that waited for the load to end
+
+Three runs of `reshape` ended with "the sale had ended, so raise HOLD_S". We had seen that before, and taken it for a short test. With 40 s more of load after the
+drain began, the drain took 36 s longer, and the logs showed 55 s in which no seat moved. It went on as the load stopped.
+
+A seat can't move while it leads. A leader handed over only to a successor within 4 entries of its log, which is 4 to 13 ms, and each tick at which it wasn't put the hand-over off by 1 to 7 s.
+A successor that is busier than the third replica always trails by more. The same rule kept a restarted node's leaders from it for 52 s in one run.
+
+| Rule | `reshape` at 8,300 on one core: grown, shrunk | Accepted | Stolen, s | Simulated seeds that fail |
+| --- | --- | --- | --- | --- |
+| Within 4 entries at every tick (356dcff), `HOLD_S=46` | 63 s, 99 s | 99.1% | 123 | 9 of 12 of the first `busy-drain` |
+| The same, `HOLD_S=70` | 70 s, 135 s | 99.9% | 18 | |
+| Within 32, with no putting off, but only for a seat that is moving (210526a), `HOLD_S=70` | 43 s, 67 s | 99.8% | 303 | none of 24 |
+| Within 32 for every hand-back | | | | 2 of 20 of the first `busy-return` |
+| **That, put off only by a lapse of over a second** (0d5d469), `HOLD_S=46` | 35 s, 37 s | **97%** | 458 | none of 40 of each |
+
+One append carries 32 entries, and MicroRaft's hand-over starts with one, so it needn't take longer. The last run missed 99% in one window, when the three nodes
+were taking leaders and copies and single saves took 100 to 200 ms. The host was at its worst, but the quicker pace may have a part in it; one run can't tell.
+On four cores (`HOLD_S=30`), shrinking went from 55 to 47 s, with all accepted. A hand-over that fails stops its shard for about 0.8 s, and is now likelier. We didn't count them.
+
+## A restarted node refused its own share
+
+`restart` at 22,000 missed 99%. The refusals came from the node that had just started, and fell in a straight line for ten seconds while its saves took 30 ms.
+That is the [door's](admission.md) rule against surges: one slow save on a cold JVM turned it on, and its "usual" rate was that of a node that hadn't been running.
+
+| Door, with `HOLD_S=42` | Refusals in the worst five seconds after each start | Accepted | Added p99, ms | Stolen, s |
+| --- | --- | --- | --- | --- |
+| Before (356dcff), alone and with `HOLD_S=34` | 14, 12, 1 | 99.6% | 2,193 | 187 |
+| Before | 18, 10, 3 | **98.3%** | 1,907 | 14 |
+| At the first slow save, the average counts only the time since the first checkout (210526a) | 15, 0, 0 | 100% | 975 | 205 |
+| **No rule against surges in a lane's first 10 s** (0d5d469) | 0, 0, 0 | 100% | 174 | 412 |
+
+All but the first ran beside a `reshape`. The estimate probably lost because a cold lane gets through few requests before its first slow one. The price of the winner is that a node that starts into a real
+spike has only the limit on its queues for 10 s, and that one stray checkout long before the clients uses the period up. Neither was measured.
+
+## The whole machine is slower, and we don't know why
+
+6 nodes of 4 cores at 55,000 for 20 s, one after another. All were accepted each time.
+
+| | Added p50 / p99, ms | Gateway and load, of 8 cores | Generator's lag, ms | Stolen, s |
+| --- | --- | --- | --- | --- |
+| 356dcff | 1,962 / 8,229 | 7.4 | 39 | 27 |
+| 0.1.0, whose tools run on G1 | 71 / 260 | 7.0 | 173 | 13 |
+| 356dcff again | 968 / 2,118 | 7.5 | 39 | 33 |
+| 0d5d469, with its tools on G1 | 268 / 2,049 | 7.0 | 302 | 99 |
+
+The nodes used 2.8 to 2.9 of their 4 cores in all four, and the tools were nearly full, so we suspect the gateway, which costs more on ZGC. The last row points that way and doesn't prove it.
+A slower node isn't ruled out. It needs a second machine for the tools.
