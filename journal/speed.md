@@ -262,6 +262,8 @@ failover and the [quiet day](quiet-day.md). The extra CPU is probably the inlini
 
 It costs 4% of the CPU and passed three times against one, so it stays. A node that has run for hours may be better off without it; that wasn't measured.
 
+That code passed the sale at 25,000 three times of three (80, 81 and 75 ms), and at 30,000 once. `peer.json` passed once of three at 48,000 (126, 82 and 110 ms), and never at 60,000 (172, 141 and 144).
+
 ## 15. Why a long run's last minute is slower
 
 It was slower in both 15-minute runs of 0.2.0. We suspected the heap, and compaction. A third run, of 1e8ae2c, was profiled for 40 s on one node in its
@@ -276,6 +278,7 @@ them grew by 50 MB. Only two things took a larger share of the CPU:
 That is about 5% more CPU, which matters only to a node near its limit. The first part is bounded by the number of tables, which compaction holds at about six.
 It is mostly the price of [keeping the filters in a cache](index-memory.md), and we left it: the other choice was memory that grows for ever.
 The host mattered more. While it stole 30 to 50 s a minute, a typical second's submit p99 was 33 to 45 ms, and it was 29 to 32 in the later minutes, when it stole under 5.
+Of three whole runs, only the one in the host's fast hour passed: 30 and 41 ms added at p99 early and late, at d074b9e. 758b1f1 gave 120 and 174, and 0.2.1 gave 116 and 152.
 
 ## 16. Two objects fewer for a waiting call (ff55125)
 
