@@ -68,7 +68,9 @@ that time is excused from "a final status is true" and, if it is a checkout, fro
 throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
 schedules, a hold on all sellers, the rounding of partial refunds, and the console. Nor are these, which the simulation
 or an integration test has: a gateway that rejects a call for good, a gateway's new address, `--accept-data-loss`, callbacks
-before a restored cluster has its secret, and an id that is used for another amount after a restore.
+before a restored cluster has its secret, and an id that is used for another amount after a restore. Its load is too light
+for a busy hand-over or the door's limits. It also leaves out a long brownout, a silent gateway, `until=authorized`, the void after 7 days, a resend with its
+fields reordered, a callback with a bad signature, a failing webhook receiver, pauses, a canceled run, `verify --since`, roles, zones and the rebuild after 60 s.
 The load is too light to fill the door's queues, to leave shards several pages apart in the feed (it reaches three pages), or
 to be sure of 16 paused journal pages on a node. Restarts read the log's padding, but only a power cut could tear it.
 
