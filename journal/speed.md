@@ -291,6 +291,8 @@ HTTP/2 stream, and the node's halt on an exception belongs to the client, not to
 | After | 13.9, 12.5, 12.9 | 87, 49, 43 | 219, 119, 94 | 367, 382, 395 | 28, 1, 2 |
 
 The old code lost more to the host in every pair, so only the last pair is fair: pauses about a tenth shorter. We had expected a fifth, from the count of objects.
+Whole runs at 35,000, in turn, added 204, 211 and 139 ms at p99 for 0.2.0 (6, 8 and 5 s stolen), and 121, 185 and 107 for 0.2.1 (2, 8 and 3), for the same CPU.
+The new code won each pair, but the ranges overlap.
 
 We also profiled allocation, hoping for fewer pauses. It is as flat as the CPU: no site is above 4.3%. The node that reads the settlement feed collects
 half as often again as the others, and the feed's parsing and slicing are about a fifth of what it allocates. We changed nothing there.
