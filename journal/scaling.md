@@ -158,7 +158,7 @@ On four cores (`HOLD_S=30`), shrinking went from 55 to 47 s, with all accepted. 
 
 ## A restarted node refused its own share
 
-`restart` at 22,000 missed 99%. The refusals came from the node that had just started, and fell in a straight line for ten seconds while its saves took 30 ms.
+`restart` at 22,000 missed 99%. The refusals came from the node that had just started, and lasted 8 to 12 s. In one run they fell in a straight line, and in the other they went on while saves took 30 ms.
 That is the [door's](admission.md) rule against surges: one slow save on a cold JVM turned it on, and its "usual" rate was that of a node that hadn't been running.
 
 | Door, with `HOLD_S=42` | Refusals in the worst five seconds after each start | Accepted | Added p99, ms | Stolen, s |
@@ -183,4 +183,5 @@ spike has only the limit on its queues for 10 s, and that one stray checkout lon
 | 0d5d469, with its tools on G1 | 268 / 2,049 | 7.0 | 302 | 99 |
 
 The nodes used 2.8 to 2.9 of their 4 cores in all four, and the tools were nearly full, so we suspect the gateway, which costs more on ZGC. The last row points that way and doesn't prove it.
+3 nodes of 7 cores accepted 39% of 70,000 in their worst window, against 96.9% before; that pair wasn't run in turn.
 A slower node isn't ruled out. It needs a second machine for the tools.
