@@ -36,7 +36,7 @@ public final class Fence implements Scenario {
         int shard =
                 caller.node().view().placement().owner(kind, reference.group(2)).id();
         for (Machine machine : world.machines()) {
-            Inspection replica = machine.isUp() ? machine.node().inspect(shard) : null;
+            Inspection replica = machine.inspect(shard);
             if (replica != null && replica.leading()) {
                 latestTermLed.merge(shard, replica.term(), Math::max);
             }

@@ -43,7 +43,7 @@ public final class ReplicasAgree implements Scenario {
     }
 
     private @Nullable Inspection sample(Machine machine, int shard) {
-        Inspection replica = machine.isUp() ? machine.node().inspect(shard) : null;
+        Inspection replica = machine.inspect(shard);
         if (replica != null) {
             Point point = new Point(shard, replica.applied().index());
             State state = new State(

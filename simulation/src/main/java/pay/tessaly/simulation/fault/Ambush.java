@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Timeline;
@@ -53,15 +52,10 @@ public final class Ambush implements Scenario {
             return;
         }
         Machine leader =
-                seats.stream().filter(seat -> leads(seat, shard)).findFirst().orElse(time.any(seats));
+                seats.stream().filter(seat -> seat.leads(shard)).findFirst().orElse(time.any(seats));
         List<Machine> followers = seats.stream().filter(seat -> seat != leader).toList();
         strike(leader, time.any(followers), seats);
         time.afterMs(time.between(20, 1500), () -> step(shard, seats, stepsLeft - 1));
-    }
-
-    private static boolean leads(Machine machine, int shard) {
-        Inspection replica = machine.isUp() ? machine.node().inspect(shard) : null;
-        return replica != null && replica.leading();
     }
 
     private void strike(Machine leader, Machine follower, List<Machine> seats) {

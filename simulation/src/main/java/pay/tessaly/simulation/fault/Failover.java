@@ -3,7 +3,6 @@ package pay.tessaly.simulation.fault;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Timeline;
@@ -77,8 +76,7 @@ public final class Failover implements Scenario {
         for (Shard shard : world.placement().orElseThrow().shards()) {
             Machine preferred =
                     world.machine(shard.seats().get(shard.preferred()).node());
-            Inspection replica = preferred.node().inspect(shard.id());
-            if (replica == null || !replica.leading()) {
+            if (!preferred.leads(shard.id())) {
                 return preferred + " doesn't lead shard " + shard.id();
             }
         }

@@ -3,7 +3,6 @@ package pay.tessaly.simulation.fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Timeline;
@@ -36,7 +35,7 @@ public final class StaleLeader implements Scenario {
     private void strikeWithin(long leftMs) {
         Violation.unless(leftMs > 0, "the shard has no leader, though nothing has failed");
         world.machines().stream()
-                .filter(StaleLeader::leads)
+                .filter(machine -> machine.leads(CHECKOUT_SHARD))
                 .findFirst()
                 .ifPresentOrElse(this::strike, () -> time.afterMs(1, () -> strikeWithin(leftMs - 1)));
     }
@@ -56,7 +55,7 @@ public final class StaleLeader implements Scenario {
     }
 
     private void readAt(Machine old) {
-        Violation.unless(leads(old), "%s has stepped down, so a read there would prove nothing", old);
+        Violation.unless(old.leads(CHECKOUT_SHARD), "%s has stepped down, so a read there would prove nothing", old);
         world.client().call(old, "GET", PATH, "", reply -> {
             Violation.unless(
                     reply.isSuccess() || reply.isRetriable(), "a deposed leader denied a saved checkout: %s", reply);
@@ -64,11 +63,6 @@ public final class StaleLeader implements Scenario {
             answered = true;
         });
         time.afterMs(time.between(100, 1000), this::heal);
-    }
-
-    private static boolean leads(Machine machine) {
-        Inspection replica = machine.node().inspect(CHECKOUT_SHARD);
-        return replica != null && replica.leading();
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Machine;
@@ -81,8 +80,7 @@ public final class TrailingSuccessor implements Scenario {
         Runnable endDelay = world.wires()
                 .add(new Wires.Trouble(Set.of(successor), Set.copyOf(world.machines()), 0, MOST_DELAY_MS, false));
         time.repeat(100, () -> !handedOver, () -> {
-            Inspection replica = successor.isUp() ? successor.node().inspect(shard().id()) : null;
-            if (replica != null && replica.leading() && also.getAsBoolean()) {
+            if (successor.leads(shard().id()) && also.getAsBoolean()) {
                 handedOver = true;
                 endDelay.run();
             }

@@ -13,6 +13,7 @@ import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Terms;
+import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
@@ -69,6 +70,16 @@ public final class Machine {
     /** The node of a machine that is up. */
     public Node node() {
         return requireNonNull(server).node();
+    }
+
+    /** Null if it is down, or has no such replica loaded. */
+    public @Nullable Inspection inspect(int shard) {
+        return isUp() ? node().inspect(shard) : null;
+    }
+
+    public boolean leads(int shard) {
+        Inspection replica = inspect(shard);
+        return replica != null && replica.leading();
     }
 
     public List<Route> routes() {
