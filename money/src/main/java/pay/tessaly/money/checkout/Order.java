@@ -18,34 +18,7 @@ public final class Order implements Encodable {
 
     public record Leg(String seller, Split split) {}
 
-    private record Details(
-            String shopper,
-            String currency,
-            String paymentMethod,
-            int timeoutS,
-            boolean manualCapture,
-            List<Leg> legs) {
-        byte[] toBytes() {
-            return new Encoder()
-                    .text(shopper)
-                    .text(currency)
-                    .text(paymentMethod)
-                    .number(timeoutS)
-                    .flag(manualCapture)
-                    .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
-                    .toBytes();
-        }
-
-        static Details read(Decoder in) {
-            return new Details(
-                    in.text(),
-                    in.text(),
-                    in.text(),
-                    in.count(),
-                    in.flag(),
-                    in.list(from -> new Leg(from.text(), Split.read(from))));
-        }
-    }
+    private record Details(String shopper, String currency, String paymentMethod, List<Leg> legs) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -61,7 +34,14 @@ public final class Order implements Encodable {
             boolean manualCapture,
             List<Leg> legs) {
         this(
-                new Details(shopper, currency, paymentMethod, timeoutS, manualCapture, legs).toBytes(),
+                new Encoder()
+                        .text(shopper)
+                        .text(currency)
+                        .text(paymentMethod)
+                        .number(timeoutS)
+                        .flag(manualCapture)
+                        .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
+                        .toBytes(),
                 timeoutS,
                 manualCapture,
                 legs.size());
@@ -74,7 +54,7 @@ public final class Order implements Encodable {
         this.legCount = legCount;
     }
 
-    /** Passes over all that {@link Details#read} will read, so that nothing can fail later, and makes no text. */
+    /** Passes over all that {@link #details} will read, so that nothing can fail later, and makes no text. */
     public static Order read(Decoder in) {
         Decoder start = in.fork();
         int timeoutS = in.skipText().skipText().skipText().count();
@@ -88,9 +68,16 @@ public final class Order implements Encodable {
 
     private Details details() {
         if (details == null) {
-            details = Details.read(new Decoder(bytes));
+            Decoder in = new Decoder(bytes);
+            details = new Details(in.text(), in.text(), in.text(), readLegs(in));
         }
         return details;
+    }
+
+    private static List<Leg> readLegs(Decoder atTimeout) {
+        atTimeout.count();
+        atTimeout.flag();
+        return atTimeout.list(from -> new Leg(from.text(), Split.read(from)));
     }
 
     @Override
