@@ -78,8 +78,8 @@ plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
 plant stand-within-lease close-calls raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
 
 # Hand-overs under load.
-plant drain-starved busy-drain replica/Voter 'group.canTakeOver(' 'group.isCurrent(' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
-plant return-starved busy-return replica/Voter 'group.canTakeOver(' 'group.isCurrent(' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
+plant drain-starved busy-drain replica/HandOver 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
+plant return-starved busy-return replica/HandOver 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \

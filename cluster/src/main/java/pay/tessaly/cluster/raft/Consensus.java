@@ -49,8 +49,10 @@ public final class Consensus {
     /** The leader steps back one entry a round trip. A follower that still fails after this long copies the state. */
     private static final long MAX_FAILING_MS = 300;
 
-    private static final long MAX_LAG_ENTRIES = 4;
-    private static final int ENTRIES_AN_APPEND = 32;
+    /** A replica that lacks no more than this is current. */
+    public static final int MAX_LAG_ENTRIES = 4;
+
+    public static final int ENTRIES_AN_APPEND = 32;
     private static final byte[] NO_COMMANDS = {};
     private static final int TRIM_EVERY_ENTRIES = 2048;
 
@@ -163,14 +165,9 @@ public final class Consensus {
                 || (leader() != Shard.NO_SLOT && log.applied().index() + MAX_LAG_ENTRIES >= leaderCommitIndex);
     }
 
-    /** For a leader: whether this follower is alive and has nearly the whole log. */
-    public boolean isCurrent(int follower) {
-        return followers.isAt(follower, log.last().index() - MAX_LAG_ENTRIES, loop.nowMs());
-    }
-
-    /** For a leader: whether this follower is alive, and the append that a hand-over starts with would give it the whole log. */
-    public boolean canTakeOver(int follower) {
-        return followers.isAt(follower, log.last().index() - ENTRIES_AN_APPEND, loop.nowMs());
+    /** For a leader: whether this follower is alive, and lacks at most so many entries of the log. */
+    public boolean hasAllBut(int entries, int follower) {
+        return followers.isAt(follower, log.last().index() - entries, loop.nowMs());
     }
 
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */

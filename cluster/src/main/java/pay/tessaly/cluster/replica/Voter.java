@@ -10,7 +10,6 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
@@ -37,14 +36,6 @@ final class Voter implements Consensus.Owner {
     /** From the preferred leader, which mustn't be handed the shard back. */
     private static final int LEAVING = 3;
 
-    /** A returning node gets its shards back one by one within this time, so that it warms up under part of the load. */
-    private static final long HAND_BACK_SPREAD_MS = 6000;
-
-    private static final long HAND_BACK_MIN_MS = 1000;
-
-    /** A busy successor falls behind for a moment again and again, which must not put its turn off for ever. */
-    private static final long MAX_LAPSE_MS = 1000;
-
     private final Lane lane;
     private final Replicas.Shared shared;
     private final Replica replica;
@@ -53,12 +44,11 @@ final class Voter implements Consensus.Owner {
     private final int slot;
     private final int epoch;
     private final RestartRule rule;
+    private final HandOver handOver;
     private final boolean acceptsLoss;
     private @Nullable Service service;
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
-    private long handBackAtMs = Long.MIN_VALUE;
-    private long successorSeenMs;
 
     Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
         this.lane = lane;
@@ -67,7 +57,7 @@ final class Voter implements Consensus.Owner {
         this.log = log;
         this.shardId = shard.id();
         this.slot = slot;
-        successorSeenMs = lane.loop().nowMs();
+        handOver = new HandOver(lane, shared.departure(), shardId, slot);
         epoch = shard.seats().get(slot).epoch();
         acceptsLoss = shared.lossConsent().take(shardId);
         rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
@@ -146,52 +136,13 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    /** A leader that is leaving takes whichever peer keeps up. Any other waits for the preferred one, which may always trail. */
     private void considerHandingOver(Leadership current, Consensus group) {
-        boolean leaving = shared.departure().hasBegun();
-
-        int successor = succession().stream()
-                .filter(other -> other != slot
-                        && (leaving
-                                ? group.isCurrent(other)
-                                : other == shard().preferred() && group.canTakeOver(other)))
-                .findFirst()
-                .orElse(Shard.NO_SLOT);
-        long nowMs = lane.loop().nowMs();
-        if (successor == Shard.NO_SLOT) {
-            if (nowMs - successorSeenMs > MAX_LAPSE_MS) {
-                postponeHandBack();
-            }
-            return;
-        }
-        successorSeenMs = nowMs;
-        if (leaving ? mayLeave(current) : mayHandBack(current)) {
+        int successor = handOver.successor(group, current.isBusy());
+        if (successor != Shard.NO_SLOT) {
             current.windDown(() -> {
                 endLeadership(successor);
                 group.handOver(successor);
             });
-        }
-    }
-
-    private boolean mayLeave(Leadership current) {
-        return !current.isBusy()
-                || shared.departure().letsBusyLeaderGo(lane.loop().nowMs());
-    }
-
-    private boolean mayHandBack(Leadership current) {
-        return lane.loop().nowMs() >= handBackAtMs && (!current.isBusy() || hasItsTurn());
-    }
-
-    private boolean hasItsTurn() {
-        Placement placement = lane.view().placement();
-        return Turns.isDue(
-                placement.shard(shardId), placement.shards(), lane.loop().wallMs());
-    }
-
-    private void postponeHandBack() {
-        long soonestMs = lane.loop().nowMs() + HAND_BACK_MIN_MS;
-        if (handBackAtMs < soonestMs) {
-            handBackAtMs = soonestMs + lane.loop().random().nextLong(HAND_BACK_SPREAD_MS);
         }
     }
 
@@ -243,7 +194,7 @@ final class Voter implements Consensus.Owner {
                 long nonce = letter.number();
                 log.whenDurable(() -> send(from, REPORT, rule.report(nonce)));
             }
-            case LEAVING -> postponeHandBack();
+            case LEAVING -> handOver.postponeHandBack();
             case REPORT -> onReport(from, RestartRule.Report.read(letter));
             default -> throw MalformedException.unknown("letter", type);
         }
@@ -284,7 +235,7 @@ final class Voter implements Consensus.Owner {
             }
             Batch.apply(committed.batch(), current, null);
             if (isLeader() && committed.position().term() == log.term()) {
-                postponeHandBack();
+                handOver.postponeHandBack();
                 leadership = new Leadership(
                         lane.loop(), requireNonNull(consensus), shared.storage(), current, replica::guarded);
                 replica.publish();

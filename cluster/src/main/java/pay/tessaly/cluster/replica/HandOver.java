@@ -1,0 +1,72 @@
+package pay.tessaly.cluster.replica;
+
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.service.Lane;
+
+/** Decides when a leader gives its shard to another replica, and to which. */
+final class HandOver {
+    /** A returning node gets its shards back one by one within this time, so that it warms up under part of the load. */
+    private static final long HAND_BACK_SPREAD_MS = 6000;
+
+    private static final long HAND_BACK_MIN_MS = 1000;
+
+    /** A busy successor falls behind for a moment again and again, which must not put its turn off for ever. */
+    private static final long MAX_LAPSE_MS = 1000;
+
+    private final Lane lane;
+    private final Departure departure;
+    private final int shardId;
+    private final int slot;
+    private long handBackAtMs = Long.MIN_VALUE;
+    private long preferredSeenMs;
+
+    HandOver(Lane lane, Departure departure, int shardId, int slot) {
+        this.lane = lane;
+        this.departure = departure;
+        this.shardId = shardId;
+        this.slot = slot;
+        preferredSeenMs = lane.loop().nowMs();
+    }
+
+    /** The slot that the leader must now hand over to, or {@link Shard#NO_SLOT}. It asks at each tick. */
+    int successor(Consensus group, boolean busy) {
+        Placement placement = lane.view().placement();
+        return departure.hasBegun() ? leave(placement, group, busy) : handBack(placement, group, busy);
+    }
+
+    /** A leader that is leaving takes whichever peer keeps up. */
+    private int leave(Placement placement, Consensus group, boolean busy) {
+        return placement.shard(shardId).succession().stream()
+                .filter(other -> other != slot && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other))
+                .findFirst()
+                .filter(_ -> !busy || departure.letsBusyLeaderGo(lane.loop().nowMs()))
+                .orElse(Shard.NO_SLOT);
+    }
+
+    /** The preferred leader may always trail. It is near enough if the append that starts a hand-over gives it the whole log. */
+    private int handBack(Placement placement, Consensus group, boolean busy) {
+        Shard shard = placement.shard(shardId);
+        long nowMs = lane.loop().nowMs();
+        if (shard.preferred() != slot && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, shard.preferred())) {
+            preferredSeenMs = nowMs;
+            if (nowMs >= handBackAtMs
+                    && (!busy
+                            || Turns.isDue(
+                                    shard, placement.shards(), lane.loop().wallMs()))) {
+                return shard.preferred();
+            }
+        } else if (nowMs - preferredSeenMs > MAX_LAPSE_MS) {
+            postponeHandBack();
+        }
+        return Shard.NO_SLOT;
+    }
+
+    void postponeHandBack() {
+        long soonestMs = lane.loop().nowMs() + HAND_BACK_MIN_MS;
+        if (handBackAtMs < soonestMs) {
+            handBackAtMs = soonestMs + lane.loop().random().nextLong(HAND_BACK_SPREAD_MS);
+        }
+    }
+}
