@@ -2,8 +2,9 @@ package pay.tessaly.server.api;
 
 /**
  * Turns away, on one lane, the checkouts that the cluster has no time for, before their bodies are read. It is open unless
- * saving has lately been slow. Then a shard's queue must have room, and the intake may rise only gradually: most of a
- * checkout's work comes a second after it is saved, so by the time that a surge is felt, too much has been let in.
+ * saving has lately been slow. Then a shard's queue must have room. Once one has had none, the intake may rise only gradually:
+ * most of a checkout's work comes a second after it is saved, so by the time that a surge is felt, too much has been let in.
+ * A rise alone is no overload, since clients also come over from a node that is drained or has failed.
  */
 final class Door {
     private static final double AVERAGE_OVER_MS = 3000;
@@ -12,8 +13,11 @@ final class Door {
     /** Any lane can do this much. */
     private static final double MIN_PER_MS = 2;
 
-    /** A node that has just started is given its share of the clients at once, which is no surge. Its average takes this long to show that. */
-    private static final long LEARNING_MS = 10_000;
+    /** A node that starts is given its share of the clients at once. This many let its average catch up with that. */
+    private static final double FIRST_TOKENS = 20_000;
+
+    /** Overload is over when nothing has been refused for this long. */
+    private static final long CALM_MS = 5000;
 
     /** What arrived during a pause of this length still gets in. */
     private static final double BURST_MS = 400;
@@ -25,10 +29,10 @@ final class Door {
 
     private final Queues queues;
     private double averagePerMs;
-    private double tokens = MIN_PER_MS * BURST_MS;
+    private double tokens = FIRST_TOKENS;
     private double overfills;
     private long updatedMs;
-    private long firstMs = Long.MAX_VALUE;
+    private long overloadedUntilMs = Long.MIN_VALUE;
 
     Door(Queues queues, long nowMs) {
         this.queues = queues;
@@ -44,14 +48,14 @@ final class Door {
         if (nowMs > updatedMs) {
             averagePerMs *= Math.exp((updatedMs - nowMs) / AVERAGE_OVER_MS);
             double allowedPerMs = Math.max(MIN_PER_MS, MAX_RISE * averagePerMs);
-            tokens = Math.min(allowedPerMs * BURST_MS, tokens + allowedPerMs * (nowMs - updatedMs));
+            tokens += Math.clamp(allowedPerMs * BURST_MS - tokens, 0, allowedPerMs * (nowMs - updatedMs));
             updatedMs = nowMs;
         }
         boolean slow = queues.wereSlowLately(nowMs);
-        firstMs = Math.min(firstMs, nowMs);
-        boolean surging = slow && tokens < 1 && nowMs - firstMs >= LEARNING_MS;
+        boolean surging = slow && nowMs < overloadedUntilMs && tokens < 1;
         boolean overfilling = slow && queues.isFull(shard, shards);
         if (surging || (overfilling && overfills < 1)) {
+            overloadedUntilMs = nowMs + CALM_MS;
             return false;
         }
         overfills = Math.min(averagePerMs * OVERFILL_MS, overfills + (overfilling ? -1 : OVERFILL_SHARE));

@@ -24,6 +24,13 @@ class DoorTest {
         queues.left(9, nowMs - tookMs, nowMs);
     }
 
+    /** Fills a queue that the offers don't go to, until a checkout is refused. */
+    private void overload() {
+        saveOne(101);
+        assertThat(queueUntilShut(2)).isLessThan(10_000);
+        nowMs++;
+    }
+
     /** Returns how many get in. Each is saved at once. */
     private int offer(int perMs, int forMs) {
         return offer(perMs, forMs, () -> {});
@@ -66,18 +73,26 @@ class DoorTest {
     }
 
     @Test
-    void afterASlowWriteSteadyTrafficGetsInAndASurgeDoesNot() {
+    void clientsMayComeOverAtOnceWhileTheQueuesHaveRoom() {
         offer(4, 20_000);
         saveOne(101);
+        assertThat(offer(8, 4000)).isEqualTo(32_000);
+    }
+
+    @Test
+    void afterOverloadSteadyTrafficGetsInAndASurgeDoesNot() {
+        offer(4, 20_000);
+        overload();
         assertThat(offer(4, 1000)).isEqualTo(4000);
         assertThat(offer(40, 1000)).isBetween(5000, 8500);
     }
 
     @Test
     void aNodeThatHasJustStartedKeepsTheTrafficThatItIsGivenAndThenTakesNoSurge() {
+        offer(1, 1);
         nowMs = 60_000;
         for (int second = 0; second < 15; second++) {
-            saveOne(101);
+            overload();
             assertThat(offer(4, 1000)).isEqualTo(4000);
         }
         assertThat(offer(40, 1000)).isBetween(5000, 8500);
@@ -93,10 +108,22 @@ class DoorTest {
     }
 
     @Test
-    void itOpensOnceSavingHasBeenQuickForAWhile() {
-        offer(1, 1);
-        nowMs += 20_000;
+    void overloadLastsWhileTheSurgeIsRefusedAndEndsSoonAfter() {
+        offer(4, 20_000);
+        overload();
+        for (int second = 0; second < 10; second++) {
+            saveOne(101);
+            assertThat(offer(40, 1000)).isLessThan(15_000);
+        }
+        offer(4, 5000);
         saveOne(101);
+        assertThat(offer(40, 1000)).isEqualTo(40_000);
+    }
+
+    @Test
+    void itOpensOnceSavingHasBeenQuickForAWhile() {
+        offer(1, 30_000);
+        overload();
         assertThat(offer(40, 5000)).isLessThan(15_000);
         assertThat(offer(40, 1000)).isEqualTo(40_000);
     }
