@@ -208,7 +208,9 @@ public final class Node {
         if (listed == null || !listed.address().equals(self.address())) {
             return "the directory has yet to admit this node";
         }
-        if (listed.state() == Member.State.REMOVED) {
+        // Until it is empty it keeps its clients, whom the others have least time for while they copy its shards.
+        if (listed.state() == Member.State.REMOVED
+                && view.placement().shards().stream().noneMatch(shard -> shard.involves(self.name()))) {
             return "this node has been removed from the cluster";
         }
         for (Shard shard : view.placement().shards()) {
