@@ -109,7 +109,7 @@ public final class NodeCommand implements Callable<Integer> {
         network.listen(group, listen, server.node()::receive);
         HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();
-        Scheduling.lowerCompilers();
+        Scheduling.lowerCompilersOnceWarm();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",
                 options.name,

@@ -15,6 +15,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +28,11 @@ public final class Scheduling {
     /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
     private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
 
-    /** A quarter of a core that a lane keeps busy. With much less, a node that starts under load would stay cold. */
+    /** A quarter of a core that a lane keeps busy. */
     private static final int COMPILER_NICE = 5;
+
+    /** A node that starts under load can't keep up until it is compiled, which takes this long on half a core. */
+    private static final long WARM_UP_S = 30;
 
     private static final int PRIO_PROCESS = 0;
     private static final long SHORTEST_SLICE_NS = 100_000;
@@ -72,13 +77,16 @@ public final class Scheduling {
     }
 
     /**
-     * On a node with no core to spare, puts the JVM's compilers behind the lanes. The JVM's own option for this warns
-     * at each start unless it runs as root.
+     * On a node with no core to spare, puts the JVM's compilers behind the lanes after a while. The JVM's own option for
+     * this acts from the start, and warns unless it runs as root.
      */
-    public static void lowerCompilers() {
-        if (!NO_SPARE_CORE) {
-            return;
+    public static void lowerCompilersOnceWarm() {
+        if (NO_SPARE_CORE) {
+            CompletableFuture.delayedExecutor(WARM_UP_S, TimeUnit.SECONDS).execute(Scheduling::lowerCompilers);
         }
+    }
+
+    private static void lowerCompilers() {
         FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
