@@ -72,7 +72,7 @@ spec:
                 matchLabels: {app: tpay}
       containers:
         - name: node
-          image: tessaly-pay:0.2.1
+          image: tessaly-pay:0.2.2
           args:
             - node
             - --name=$(POD)
