@@ -2,9 +2,9 @@ package pay.tessaly.server.api;
 
 /**
  * Turns away, on one lane, the checkouts that the cluster has no time for, before their bodies are read. It is open unless
- * saving has lately been slow. Then a shard's queue must have room. Once one has had none, the intake may rise only gradually:
- * most of a checkout's work comes a second after it is saved, so by the time that a surge is felt, too much has been let in.
- * A rise alone is no overload, since clients also come over from a node that is drained or has failed.
+ * saving has lately been slow. Then a shard's queue must have room. After a refusal or a very slow save, the intake may also rise
+ * only gradually: most of a checkout's work comes a second after it is saved, so a surge is felt too late to stop it.
+ * A rise alone is no overload, since clients also come over from a node that leaves.
  */
 final class Door {
     private static final double AVERAGE_OVER_MS = 3000;
@@ -15,9 +15,6 @@ final class Door {
 
     /** A node that starts is given its share of the clients at once. This many let its average catch up with that. */
     private static final double FIRST_TOKENS = 20_000;
-
-    /** Overload is over when nothing has been refused for this long. */
-    private static final long CALM_MS = 5000;
 
     /** What arrived during a pause of this length still gets in. */
     private static final double BURST_MS = 400;
@@ -32,7 +29,7 @@ final class Door {
     private double tokens = FIRST_TOKENS;
     private double overfills;
     private long updatedMs;
-    private long overloadedUntilMs = Long.MIN_VALUE;
+    private long refusingUntilMs = Long.MIN_VALUE;
 
     Door(Queues queues, long nowMs) {
         this.queues = queues;
@@ -52,15 +49,20 @@ final class Door {
             updatedMs = nowMs;
         }
         boolean slow = queues.wereSlowLately(nowMs);
-        boolean surging = slow && nowMs < overloadedUntilMs && tokens < 1;
+        boolean overloaded = nowMs < refusingUntilMs || queues.wereVerySlowLately(nowMs);
+        boolean surging = slow && overloaded && tokens < 1;
         boolean overfilling = slow && queues.isFull(shard, shards);
         if (surging || (overfilling && overfills < 1)) {
-            overloadedUntilMs = nowMs + CALM_MS;
+            refusingUntilMs = nowMs + Queues.LATELY_MS;
             return false;
         }
-        overfills = Math.min(averagePerMs * OVERFILL_MS, overfills + (overfilling ? -1 : OVERFILL_SHARE));
-        tokens = Math.max(0, tokens - 1);
-        averagePerMs += 1 / AVERAGE_OVER_MS;
+        if (overfilling) {
+            overfills--;
+        } else {
+            overfills = Math.min(averagePerMs * OVERFILL_MS, overfills + OVERFILL_SHARE);
+            tokens = Math.max(0, tokens - 1);
+            averagePerMs += 1 / AVERAGE_OVER_MS;
+        }
         return true;
     }
 }

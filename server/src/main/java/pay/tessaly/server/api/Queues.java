@@ -14,11 +14,15 @@ final class Queues {
     /** A burst that is saved within this is no overload, whatever its size. */
     private static final long SLOW_MS = 100;
 
-    private static final long LATELY_MS = 5000;
+    /** With many shards, overload shows in this before any one queue is full. */
+    private static final long VERY_SLOW_MS = 400;
+
+    static final long LATELY_MS = 5000;
 
     private final int lanes;
     private final Map<Integer, AtomicInteger> waitingByShard = new ConcurrentHashMap<>();
     private volatile long slowUntilMs = Long.MIN_VALUE;
+    private volatile long verySlowUntilMs = Long.MIN_VALUE;
 
     Queues(int lanes) {
         this.lanes = lanes;
@@ -26,6 +30,10 @@ final class Queues {
 
     boolean wereSlowLately(long nowMs) {
         return nowMs < slowUntilMs;
+    }
+
+    boolean wereVerySlowLately(long nowMs) {
+        return nowMs < verySlowUntilMs;
     }
 
     /** Each shard has its own room, so that one without a leader can't take the others'. */
@@ -41,6 +49,9 @@ final class Queues {
         waiting(shard).decrementAndGet();
         if (nowMs - enteredMs > SLOW_MS) {
             slowUntilMs = nowMs + LATELY_MS;
+        }
+        if (nowMs - enteredMs > VERY_SLOW_MS) {
+            verySlowUntilMs = nowMs + LATELY_MS;
         }
     }
 

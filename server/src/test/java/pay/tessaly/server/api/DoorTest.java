@@ -83,8 +83,25 @@ class DoorTest {
     void afterOverloadSteadyTrafficGetsInAndASurgeDoesNot() {
         offer(4, 20_000);
         overload();
-        assertThat(offer(4, 1000)).isEqualTo(4000);
+        assertThat(offer(4, 3900)).isEqualTo(15_600);
         assertThat(offer(40, 1000)).isBetween(5000, 8500);
+    }
+
+    @Test
+    void aVerySlowWriteStopsASurgeThoughNoQueueIsFull() {
+        offer(4, 20_000);
+        saveOne(401);
+        assertThat(offer(4, 4000)).isEqualTo(16_000);
+        assertThat(offer(40, 1000)).isBetween(5000, 8500);
+    }
+
+    @Test
+    void aSurgeAtALaneThatHasHardlyBeenUsedGetsOnlyItsFirstAllowance() {
+        offer(1, 1);
+        nowMs += 20_000;
+        overload();
+        assertThat(offer(40, 1000)).isBetween(20_000, 26_000);
+        assertThat(offer(40, 1000)).isLessThan(10_000);
     }
 
     @Test
