@@ -76,3 +76,22 @@ Overload is still held. On six cores, `spike.json` at 20,000 offered 60,000 a se
 **A 409 is not silence.** The rule for a silent gateway counted any call without an outcome. A lane that had just gained leaders replayed
 their running calls, got 409, and had no recent rate of its own, so it refused checkouts for a second or two after each hand-over.
 In `sale-node-down.json` that was about 4,000 refusals with every node up and the gateway healthy, and none once a 409 stopped counting.
+
+## A rise is not overload
+
+The rule against surges began at one save of over 100 ms, and looked only at its own lane. When three of six nodes were removed, the other three's clients doubled,
+and they refused up to a third of a second's checkouts while submit p99 was under 60 ms ([scaling](scaling.md#version-022)). The cluster's load hadn't changed. A restarted node had met the same
+fault, and been given ten seconds' exemption, which one stray checkout could use up.
+
+The right signal is the whole cluster's intake, which no lane knows; the leaders would have to send it. We chose to wait for evidence of overload instead: the rule now
+begins when the door has had to refuse, or a save has taken over 400 ms, and lasts until 5 s after the last of either. The second sign came from review: with
+100 shards, a lane may hold 3,200 checkouts before any one queue is full. Review also found that overfills counted towards the usual rate, which began a spike a fifth too high.
+
+We hoped that this would make the exemption needless. It didn't, since a cold node does fill a queue now and then. `restart` at 22,000 on 12 cores, one run each, in turn:
+
+| A new lane's allowance (before the two findings of the review) | Refusals per 100, in the worst five seconds after each start | Added p99, ms | Stolen, s |
+| --- | --- | --- | --- |
+| 800 checkouts, its usual burst | 0, 17, 3 | 1,816 | 71 |
+| **20,000 checkouts** (a50cbc7) | 0, 0, 0 | 150 | 42 |
+
+It is the first filling of the bucket that the rule has anyway, so there is no clock, and the excess has a bound.

@@ -44,6 +44,7 @@ Compiling early costs a loaded node something. Added p99 of `sale.json` on the s
 Beside those runs the quiet day gave 13.9 with early, 13.9 without, and 13.0 with a scaling of 0.3. We kept 0.3, on that weak
 evidence. Under load it costs nothing that six pairs of clusters, side by side at 6,000, could show: 180, 79, 112, 101, 96 and 138 ms with it,
 and 157, 77, 88, 122, 86 and 149 without. Scaling, slice and nice apply only to nodes of one or two cores.
+Those pairs missed a cost: [a slower warm-up under load](scaling.md#version-022). So the compiler's priority is now lowered only after 30 s.
 
 ## Result
 

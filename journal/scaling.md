@@ -169,9 +169,9 @@ That is the [door's](admission.md) rule against surges: one slow save on a cold 
 | **No rule against surges in a lane's first 10 s** (0d5d469) | 0, 0, 0 | 100% | 174 | 412 |
 
 All but the first ran beside a `reshape`. The estimate probably lost because a cold lane gets through few requests before its first slow one. The price of the winner is that a node that starts into a real
-spike has only the limit on its queues for 10 s, and that one stray checkout long before the clients uses the period up. Neither was measured.
+spike has only the limit on its queues for 10 s, and that one stray checkout long before the clients uses the period up. [0.2.2 replaced it](admission.md#a-rise-is-not-overload).
 
-## The whole machine is slower, and we don't know why
+## The whole machine is slower
 
 6 nodes of 4 cores at 55,000 for 20 s, one after another. All were accepted each time.
 
@@ -182,6 +182,51 @@ spike has only the limit on its queues for 10 s, and that one stray checkout lon
 | 356dcff again | 968 / 2,118 | 7.5 | 39 | 33 |
 | 0d5d469, with its tools on G1 | 268 / 2,049 | 7.0 | 302 | 99 |
 
-The nodes used 2.8 to 2.9 of their 4 cores in all four, and the tools were nearly full, so we suspect the gateway, which costs more on ZGC. The last row points that way and doesn't prove it.
+The nodes used 2.8 to 2.9 of their 4 cores in all four, and the tools were nearly full, so we suspected the gateway, which costs more on ZGC.
 3 nodes of 7 cores accepted 39% of 70,000 in their worst window, against 96.9% before; that pair wasn't run in turn.
-A slower node isn't ruled out. It needs a second machine for the tools.
+[Crossing the versions](#the-whole-machine-nodes-and-tools-crossed) came later.
+
+# Version 0.2.2
+
+## Three reasons why small nodes refused checkouts while they were reshaped
+
+One-core `reshape` (`RAMP_S=25 WARM_S=35 HOLD_S=46`, 8,300) had missed 99% once, and we blamed the quicker hand-overs or the host. **Both guesses were wrong or beside the point.**
+A throwaway build logged the cause of each refusal, each slow save, hand-over, copy and collection. In the stretches that we read, hand-overs took under 100 ms and none failed.
+
+| Run | Accepted while growing | While shrinking | Why they were refused | Shrunk in | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| 557e00c, which behaves as 0.2.1 | **98.5%** | 99.7% | Full queues, before any new node was ready | 45 s | 157 |
+| The same with one move to a node at once, beside it | 99.8% | **98.4%** | The rule against surges, with submit p99 under 60 ms | 66 s | 157 |
+| With the door's new rule (a50cbc7), alone | **94.1%** | **98.1%** | Full queues, from the ramp's 17th second on, and again as the last shards were copied | 42 s | 158 |
+| With all three changes (0f95a3e) | 99.9% | 100% | Full queues at a node that had just joined | 40 s | 105 |
+| The same with one move at once, beside it | 100% | 100% | The same | 49 s | 104 |
+| **e1a6e79**, alone | 100% | 100% | | 43 s | 17 |
+
+The host was kinder to the last three, so the table overstates the gain. Each cause has its own evidence:
+
+1. **The door took clients who came over from the removed nodes for a surge.** [Its rule has changed](admission.md#a-rise-is-not-overload).
+2. **`remove` sent the clients away at once**, so three nodes had all of the HTTP work while they copied. A removed node now stays ready until it is empty. We didn't measure this change alone.
+3. **The quiet day's tuning had slowed the warm-up under load.** At nice 5 the compiler still took a fifth of the core a minute in. Four clusters ran side by side, on that drill's ramp:
+
+| Compiler | Its share from 15 to 61 s | Refusals per 100 in the worst five seconds | Quiet day's added p99, ms |
+| --- | --- | --- | --- |
+| Nice 5 and early thresholds, as 0.2.1 | 19%, 18% | 7, 28 | 12.5 |
+| Nice 5, usual thresholds | 18% | 10 | 13.8 |
+| Nice 0, early | 14% | 12 | 14.3 |
+| Nice 0, usual | 10%, 9% | 0, 5 | **15.1** |
+| As 0.2.1 with inline level 4; and with no speculation or escape analysis too | 7%; 6% | 3; 27, since the lane costs 15% more | |
+| Nice 5 only after 30 s, usual | 6%, 6% | 0, 0 | |
+| **Nice 5 only after 30 s, early** (0f95a3e) | 9%, 7% | 0, 0 | [Unchanged](../docs/performance.md#overload-faults-and-a-quiet-day) |
+
+The last two rows ran together, on a host that was about a tenth faster, with no control beside them. The quiet day needs the low priority and a cold node needs the usual one, but not at the same time.
+A node that idles for its first 30 s and then meets a sale gains nothing. One move at once wasn't needed, and would slow the repair of a dead node's replicas, so it stays at two.
+
+## The whole machine, nodes and tools crossed
+
+6 nodes of 4 cores at 55,000 again, with the gateway and the load on the other 8, one after another:
+
+| Nodes | Tools | Accepted | Added p50 / p99, ms | Generator's lag, ms | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.1 | 0.1.0 | 99.6% | 296 / 2,349 | 321 | 119 |
+| 0.1.0 | 0.2.1 | 67.3% | 6,136 / 19,350 | 127 | 97 |
+| 0.1.0 | 0.1.0 | 100% | 199 / 1,129 | 687 | 38 |
