@@ -80,7 +80,7 @@ In `sale-node-down.json` that was about 4,000 refusals with every node up and th
 ## A rise is not overload
 
 The rule against surges began at one save of over 100 ms, and looked only at its own lane. When three of six nodes were removed, the other three's clients doubled,
-and they refused up to a third of a second's checkouts while submit p99 was under 60 ms ([scaling](scaling.md#version-022)). The cluster's load hadn't changed. A restarted node had met the same
+and in one second they refused a third of the checkouts while submit p99 was 48 ms ([scaling](scaling.md#version-022)). The cluster's load hadn't changed. A restarted node had met the same
 fault, and been given ten seconds' exemption, which one stray checkout could use up.
 
 The right signal is the whole cluster's intake, which no lane knows; the leaders would have to send it. We chose to wait for evidence of overload instead: the rule now

@@ -75,7 +75,7 @@ class DoorTest {
     @Test
     void clientsMayComeOverAtOnceWhileTheQueuesHaveRoom() {
         offer(4, 20_000);
-        saveOne(101);
+        saveOne(400);
         assertThat(offer(8, 4000)).isEqualTo(32_000);
     }
 
@@ -93,6 +93,23 @@ class DoorTest {
         saveOne(401);
         assertThat(offer(4, 4000)).isEqualTo(16_000);
         assertThat(offer(40, 1000)).isBetween(5000, 8500);
+    }
+
+    @Test
+    void aVerySlowWriteIsForgotten() {
+        offer(4, 20_000);
+        saveOne(401);
+        offer(4, 5000);
+        saveOne(101);
+        assertThat(offer(40, 1000)).isEqualTo(40_000);
+    }
+
+    @Test
+    void overfillsDoNotRaiseWhatCountsAsUsual() {
+        offer(4, 20_000);
+        overload();
+        int burst = 2000;
+        assertThat(offer(40, 100)).isBetween(burst, burst + 600);
     }
 
     @Test
