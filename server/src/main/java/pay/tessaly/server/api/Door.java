@@ -13,8 +13,8 @@ final class Door {
     /** Any lane can do this much. */
     private static final double MIN_PER_MS = 2;
 
-    /** A node that starts is given its share of the clients at once. This many let its average catch up with that. */
-    private static final double FIRST_TOKENS = 20_000;
+    /** A lane gets a share of the clients at once when its node starts, or another fails. This many let its average catch up. */
+    private static final double NEW_CLIENTS_TOKENS = 20_000;
 
     /** What arrived during a pause of this length still gets in. */
     private static final double BURST_MS = 400;
@@ -26,7 +26,7 @@ final class Door {
 
     private final Queues queues;
     private double averagePerMs;
-    private double tokens = FIRST_TOKENS;
+    private double tokens = NEW_CLIENTS_TOKENS;
     private double overfills;
     private long updatedMs;
     private long refusingUntilMs = Long.MIN_VALUE;
@@ -38,6 +38,11 @@ final class Door {
 
     Queues queues() {
         return queues;
+    }
+
+    /** A shard has changed leaders, so its last one may be gone, and that node's clients on their way here. */
+    void expectNewClients() {
+        tokens = Math.max(tokens, NEW_CLIENTS_TOKENS);
     }
 
     /** @param shards how many there are of its kind */

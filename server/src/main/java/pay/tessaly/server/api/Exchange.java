@@ -125,9 +125,13 @@ public final class Exchange {
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
         long sentMs = lane.loop().nowMs();
+        int leader = lane.view().liveLeader(shard.id());
         lane.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
             if (isNewWork) {
                 door.queues().left(shard.id(), sentMs, lane.loop().nowMs());
+                if (lane.view().liveLeader(shard.id()) != leader) {
+                    door.expectNewClients();
+                }
             }
             run(() -> then.accept(open(answer)));
         });

@@ -96,6 +96,18 @@ class DoorTest {
     }
 
     @Test
+    void afterAFailoverTheLostNodesClientsGetInAndThenNoSurgeDoes() {
+        offer(3, 20_000);
+        overload();
+        door.expectNewClients();
+        for (int second = 0; second < 10; second++) {
+            saveOne(1000);
+            assertThat(offer(5, 1000)).isEqualTo(5000);
+        }
+        assertThat(offer(40, 1000)).isBetween(6250, 10_500);
+    }
+
+    @Test
     void aVerySlowWriteIsForgotten() {
         offer(4, 20_000);
         saveOne(401);
