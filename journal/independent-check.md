@@ -129,7 +129,7 @@ half-captured checkouts. The stall's step tells the builds apart, but narrowly: 
 ## Runs
 
 The machine had 32 cores and was shared; the check had 16 of them at most, and 8 in runs 11 to 17. In runs 18 to 26 it had all 32 to itself,
-and up to run 24 left no shopper out. Runs 27 and 28 had 16. Runs 1 to 4, 6 and 18 to 24 were of the check's
+and up to run 24 left no shopper out. Runs 27 to 29 had 16. Runs 1 to 4, 6 and 18 to 24 were of the check's
 unpushed commits on top of the one named.
 
 | Run | Commit | Seed | Scenarios | Load average | Result |
@@ -162,6 +162,7 @@ unpushed commits on top of the one named.
 | 26 | 73518e9, upgraded from 1e8ae2c | 1111 | all, 3 at once | 2 to 12 | None broken in 43,015 payments; 195 s, with 1 of 32,771 shoppers left out. The processes' arguments showed mixed builds in `callbacks` and `rolling`, and only the new one elsewhere |
 | 27 | e1a6e79, upgraded from 0.2.1 | 1212 | all, 3 at once | 20 to 29 | None broken in 43,702 payments; 188 s, with 2 of 33,216 shoppers left out. The builds were mixed as in run 26 |
 | 28 | e1a6e79 | 1 | Not `blackbox/`, but a script that wasn't kept: `cluster remove` of one of four live nodes of two cores, in an audited `sale.json` at 300 a second, with no faults | not noted | None broken. Its 12 replicas left in 4.7 s, in which all 214 reads of its `/readyz` gave 200. They gave 503 from about 20 ms after it was seen empty. All 2,347 checkouts with a declined card that were sent to it ended rightly, 223 of them sent while it was emptied. The sale's 16,678 were all accepted and the audit was clean, though `PARTIAL` because of those cards. One node's compilers had nice 0 at 17 s and 5 at 68 s |
+| 29 | 46dc2d6, upgraded from 0.2.1 | 1313 | all, 3 at once | not noted | None broken in 43,293 payments; 190 s, with 19 of 33,014 shoppers left out, all in `partitions`. Its load is too light for the rule against surges, which that commit changes |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
