@@ -94,4 +94,15 @@ We hoped that this would make the exemption needless. It didn't, since a cold no
 | 800 checkouts, its usual burst | 0, 17, 3 | 1,816 | 71 |
 | **20,000 checkouts** (a50cbc7) | 0, 0, 0 | 150 | 42 |
 
-It is the first filling of the bucket that the rule has anyway, so there is no clock, and the excess has a bound.
+It is a filling of the bucket that the rule has anyway, so there is no clock.
+
+**That mended only the planned half.** On e1a6e79 the `failover` drill accepted 97.7% in one window. A failover is itself a very slow save, so the rule began just as the dead node's clients came over.
+0.2.1 had refused them too, and passed with 99.1 and 99.5%. So a lane gets the same allowance when a shard changes leaders during a save:
+
+| `failover` at 22,000, one run each | Refusals per 100: cut off, killed | Accepted | Stolen, s |
+| --- | --- | --- | --- |
+| 0.2.1 | 8, 12 | 99.5% | 86 |
+| e1a6e79 | 21, 8 | **97.7%** | 96 |
+| **46dc2d6** | 10, 0 | 100% | 36 |
+
+Two limits remain, neither measured. Leaders that change again and again under overload keep the rule off, and leave only the queues' limit. And a spike at a lane that has hardly been used gets its 20,000 in.

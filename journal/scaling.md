@@ -200,9 +200,10 @@ A throwaway build logged the cause of each refusal, each slow save, hand-over, c
 | With the door's new rule (a50cbc7), alone | **94.1%** | **98.1%** | Full queues, from the ramp's 17th second on, and again as the last shards were copied | 42 s | 158 |
 | With all three changes (0f95a3e) | 99.9% | 100% | Full queues at a node that had just joined | 40 s | 105 |
 | The same with one move at once, beside it | 100% | 100% | The same | 49 s | 104 |
-| **e1a6e79**, alone | 100% | 100% | | 43 s | 17 |
+| e1a6e79, alone | 100% | 100% | Not logged | 43 s | 17 |
+| **46dc2d6**, alone | 99.9% | 100% | Not logged | 34 s | 34 |
 
-The host was kinder to the last three, so the table overstates the gain. Each cause has its own evidence:
+The host was kinder to the last four, so the table overstates the gain. Each cause has its own evidence:
 
 1. **The door took clients who came over from the removed nodes for a surge.** [Its rule has changed](admission.md#a-rise-is-not-overload).
 2. **`remove` sent the clients away at once**, so three nodes had all of the HTTP work while they copied. A removed node now stays ready until it is empty. We didn't measure this change alone.
@@ -230,3 +231,14 @@ A node that idles for its first 30 s and then meets a sale gains nothing. One mo
 | 0.2.1 | 0.1.0 | 99.6% | 296 / 2,349 | 321 | 119 |
 | 0.1.0 | 0.2.1 | 67.3% | 6,136 / 19,350 | 127 | 97 |
 | 0.1.0 | 0.1.0 | 100% | 199 / 1,129 | 687 | 38 |
+
+With the same new tools, the new nodes have always accepted all, and the old ones collapsed. With the old tools, both added over a second, and the generator itself was late.
+So these runs show no slower node, and the machine can't time this rate: the earlier 260 ms for 0.1.0 didn't come back. One run each, on a busy host. The manual no longer gives whole-machine figures.
+
+## The other drills
+
+They ran on 46dc2d6 with the settings given above for 0.2.1. `reshape`, `restart` and `failover` had the machine to themselves, and so did the runs of 12 nodes or more. The others ran beside other drills.
+
+The independent checker's `faults.json` with 12 nodes **failed once**, with 80% accepted from 15 to 20 s and a clean audit. We had given the nodes and the checker 12 CPUs, beside three power-cut clusters and seven simulations,
+and submits timed out from the first second, before any fault. A review found that the door's limits weren't reached. The same seed, alone on the machine, accepted 100%.
+On e1a6e79, 12 cold nodes were slower in their first 12 s than in one run of 0.2.1 (medians of 339 to 917 ms against 48 to 360). That wasn't compared in turn.

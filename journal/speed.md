@@ -297,6 +297,26 @@ The new code won each pair, but the ranges overlap.
 We also profiled allocation, hoping for fewer pauses. It is as flat as the CPU: no site is above 4.3%. The node that reads the settlement feed collects
 half as often again as the others, and the feed's parsing and slicing are about a fifth of what it allocates. We changed nothing there.
 
+## 17. The same runs on three commits
+
+Nothing between these commits was meant to change the steady path, so the table mostly shows how much the machines vary. Each column had machines of its own.
+Added p99 in ms, with the seconds stolen; misses are in bold. 0.2.2's own runs are in [the manual](../docs/performance.md).
+
+| Workload | 36ee90d | 0.2.1 | e1a6e79 |
+| --- | --- | --- | --- |
+| `sale.json`, 25,000 | 80 (11), 93 (10), **147** (220) | 72 (3), **240** (1), 92 (10) | 85 (4), 63 (4), 69 (4) |
+| 30,000 | **184** (30), **117** (4), **227** (219) | | **107** (4), **101** (5), 87 (2) |
+| 35,000 | **170** (3), **156** (11), **154** (9) | **121** (2), **185** (8), **107** (3) | **212** (2), **114** (3), **125** (2) |
+| `sale-hot-seller.json` | 83 (12), 89 (10), **152** (151) | | **153** (92), 57 (1), 69 (1) |
+| `peer.json`, 45,000 | **113** (45), 74 (1), 79 (1) | **120** (6), 72 (3), 82 (3) | **117** (11), 68 (1), 75 (3) |
+| PostgreSQL beside it, checkouts a second | 16,500; 18,979; 20,831 | 18,717; 24,007; 21,291 | not kept |
+| `sale-callbacks.json`, 18 cores | 84 (20), 83 (5) | | |
+| `sale.json`, 25,000, with `--tls`, for 5% more CPU | **136**, 98 | | |
+
+`peer.json` missed in its first run in all four series, 0.2.2's included, and passed in the other eight. That run is the product's first on a new virtual machine, where memory
+that is touched for the first time is slow. We haven't shown that this is the cause.
+The 212 had one bad second, with submit p99 241 where the next worst was 72. One such stall in a minute is over 1% of the checkouts, and so sets the p99. The 240 may have been the same; its seconds weren't kept.
+
 ## Not built
 
 - **Sending captures before the authorization's outcome commits.** One round of five, but a cancel would then have to
