@@ -134,7 +134,7 @@ All drills ran again, since small nodes had been given new settings. The setting
 the manual ran at 36ee90d or 356dcff. `no-directory`, `no-ledger`, `two-down` and the 9 nodes' `zone` had the default settings, and ran beside each other or
 five simulations. The second run of 3 nodes ran beside another drill, with 3 s stolen by the host where the first had 75.
 Four drills also ran before the last change: `failover` accepted 99.1% with a slowest write of 1.4 s, `no-directory` 100%, and `two-down` 19%;
-`no-ledger` and `two-down` were all final after 16 and 23 s. Two drills showed faults.
+`no-ledger` and `two-down` were all final after 16 and 23 s. The curve was 13,300, 25,100, 53,100 and 61,400. Two drills showed faults.
 
 ## A drain that waited for the load to end
 
