@@ -310,8 +310,8 @@ Added p99 in ms, with the seconds stolen; misses are in bold. 0.2.2's own runs a
 | `sale-hot-seller.json` | 83 (12), 89 (10), **152** (151) | | **153** (92), 57 (1), 69 (1) |
 | `peer.json`, 45,000 | **113** (45), 74 (1), 79 (1) | **120** (6), 72 (3), 82 (3) | **117** (11), 68 (1), 75 (3) |
 | PostgreSQL beside it, checkouts a second | 16,500; 18,979; 20,831 | 18,717; 24,007; 21,291 | not kept |
-| `sale-callbacks.json`, 18 cores | 84 (20), 83 (5) | | |
-| `sale.json`, 25,000, with `--tls`, for 5% more CPU | **136**, 98 | | |
+| `sale-callbacks.json`, 18 cores | 84 (20), 83 (5) | | 81 (25), 88 (13) |
+| `sale.json`, 25,000, with `--tls`, for 5% more CPU | **136**, 98 | | 71 (1), 74 (1), in turn with 62 (2) and 60 (1) without |
 
 `peer.json` missed in its first run in all four series, 0.2.2's included, and passed in the other eight. That run is the product's first on a new virtual machine, where memory
 that is touched for the first time is slow. We haven't shown that this is the cause.
