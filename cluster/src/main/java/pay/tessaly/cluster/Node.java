@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
@@ -33,6 +34,7 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.service.VersionedService;
 import pay.tessaly.cluster.store.Storage;
 import pay.tessaly.cluster.survey.Survey;
 
@@ -76,7 +78,9 @@ public final class Node {
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
-                : services.create(lane, shard, archive);
+                : new VersionedService(
+                        services.create(lane, shard, archive),
+                        () -> view.placement().featureLevel());
         shared = new Replicas.Shared(
                 self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure);
         lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
@@ -229,6 +233,11 @@ public final class Node {
         }
         caughtUp = true;
         return "";
+    }
+
+    /** The oldest build that this node talks to. */
+    public FeatureLevel requiredLevel() {
+        return view.hasPlacement() ? view.placement().level().required() : FeatureLevel.V0_2;
     }
 
     /** Clients are served only from then on. */

@@ -106,6 +106,7 @@ public final class NodeCommand implements Callable<Integer> {
         watchExpiry(server, clients, "clients");
         watchExpiry(server, peers, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node());
+        network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();

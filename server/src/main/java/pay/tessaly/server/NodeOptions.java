@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
@@ -143,7 +144,8 @@ final class NodeOptions {
                         join,
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
-                        GatewayTerms.of(gateways, keyTtlMs())),
+                        GatewayTerms.of(gateways, keyTtlMs()),
+                        FeatureLevel.LATEST),
                 secret("TPAY_ADMIN_KEY"),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.NodeLogs;
 import pay.tessaly.simulation.world.Shape;
@@ -16,7 +17,11 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** A kind of run. Its seed decides everything else. */
-public record Suite(String name, Function<Timeline, Shape> shape, Function<World, List<Scenario>> scenarios) {
+public record Suite(
+        String name,
+        Function<Timeline, Shape> shape,
+        Function<World, List<Scenario>> scenarios,
+        FeatureLevel foundedAt) {
     private static final long SETTLE_MS = 60_000;
 
     /** @param violation null if every promise was kept */
@@ -32,11 +37,15 @@ public record Suite(String name, Function<Timeline, Shape> shape, Function<World
         }
     }
 
+    public Suite(String name, Function<Timeline, Shape> shape, Function<World, List<Scenario>> scenarios) {
+        this(name, shape, scenarios, FeatureLevel.LATEST);
+    }
+
     public Result run(long seed, @Nullable Consumer<String> trace) {
         Timeline time = new Timeline(seed, trace);
         Violation violation = null;
         try {
-            NodeLogs.during(time, () -> play(new World(time, shape.apply(time))));
+            NodeLogs.during(time, () -> play(new World(time, shape.apply(time), foundedAt)));
         } catch (Violation found) {
             violation = found;
         } catch (RuntimeException bug) {

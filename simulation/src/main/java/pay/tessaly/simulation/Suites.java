@@ -3,6 +3,7 @@ package pay.tessaly.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.EarlyResends;
 import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
@@ -14,6 +15,7 @@ import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.fault.RollingUpgrade;
 import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
@@ -66,6 +68,13 @@ public final class Suites {
                             world -> List.of(new BadRequests(world), new ReplicasAgree(world))),
                     4),
             new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
+            new Listed(
+                    new Suite(
+                            "upgrade",
+                            Shape::small,
+                            world -> standard(world, new RollingUpgrade(world)),
+                            FeatureLevel.V0_2),
+                    60),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
             new Listed(
                     new Suite(

@@ -15,7 +15,7 @@ public sealed interface DirectoryQuery extends Encodable {
      *
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
      */
-    record Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas)
+    record Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas, Build build)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -24,9 +24,14 @@ public sealed interface DirectoryQuery extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas) -> {
+            case Heartbeat(
+                    Member member,
+                    boolean leaving,
+                    long leadersDigest,
+                    List<ReplicaStatus> replicas,
+                    Build build) -> {
                 member.write(out.number(0));
-                out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write);
+                build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
             }
             case Status() -> out.number(1);
         }
@@ -35,7 +40,8 @@ public sealed interface DirectoryQuery extends Encodable {
     static DirectoryQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0 -> new Heartbeat(Member.read(in), in.flag(), in.number(), in.list(ReplicaStatus::read));
+            case 0 ->
+                new Heartbeat(Member.read(in), in.flag(), in.number(), in.list(ReplicaStatus::read), Build.read(in));
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

@@ -8,10 +8,12 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Change;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Terms;
@@ -37,6 +39,7 @@ public final class Membership {
     private final Member self;
     private final List<String> seeds;
     private final Terms terms;
+    private final FeatureLevel newestLevel;
     private final Disk disk;
     private final Executor worker;
     private final Runnable onChange;
@@ -51,11 +54,12 @@ public final class Membership {
         self = config.self();
         seeds = config.seeds();
         terms = config.terms();
+        newestLevel = config.newestLevel();
         this.disk = host.disk();
         this.worker = host.workers().get();
         this.onChange = onChange;
         lobby = new Lobby(lane.loop(), self, this::send);
-        pulse = new Pulse(lane, self, leaving);
+        pulse = new Pulse(lane, self, newestLevel, leaving);
         neighbours = seeds;
         Decoder saved = Format.NODE.read(disk, FILE);
         if (saved != null) {
@@ -148,12 +152,13 @@ public final class Membership {
                 Placement first = lobby.onFound(from, founding);
                 if (first != null) {
                     offer(new Placement(
-                            first.clusterId(),
-                            first.version(),
-                            first.isFounded(),
-                            first.members(),
-                            first.shards(),
-                            terms.settings()));
+                                    first.clusterId(),
+                                    first.version(),
+                                    first.isFounded(),
+                                    first.members(),
+                                    first.shards(),
+                                    terms.settings())
+                            .at(ClusterLevel.at(newestLevel)));
                 }
             }
         }
@@ -198,6 +203,6 @@ public final class Membership {
     static void save(Disk disk, String node, Placement placement) {
         Encoder saved = new Encoder().text(node);
         placement.write(saved);
-        Format.NODE.write(disk, FILE, saved);
+        Format.NODE.write(disk, FILE, placement.level().required(), saved);
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.directory;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -17,14 +18,16 @@ final class Pulse {
 
     private final Lane lane;
     private final Member self;
+    private final FeatureLevel newestLevel;
     private final BooleanSupplier leaving;
     private long leadersDigest;
     private boolean waiting;
     private boolean answered;
 
-    Pulse(Lane lane, Member self, BooleanSupplier leaving) {
+    Pulse(Lane lane, Member self, FeatureLevel newestLevel, BooleanSupplier leaving) {
         this.lane = lane;
         this.self = self;
+        this.newestLevel = newestLevel;
         this.leaving = leaving;
     }
 
@@ -45,7 +48,8 @@ final class Pulse {
                     self,
                     leaving.getAsBoolean(),
                     leadersDigest,
-                    List.copyOf(lane.view().replicas().values()));
+                    List.copyOf(lane.view().replicas().values()),
+                    new Build(newestLevel, lane.view().placement().level().required()));
             lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, this::onAnswer);
         }
         lane.loop().schedule(periodMs(lane.view().placement()), this::start);

@@ -3,7 +3,9 @@ package pay.tessaly.cluster.directory;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -36,7 +38,13 @@ public final class Refounding {
         settings.put(Placement.NAME_SETTING, old.clusterName());
         // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
         placement = new Placement(
-                clusterId, 1, true, members, founding.place(clusterId, members).shards(), settings);
+                        clusterId,
+                        1,
+                        true,
+                        members,
+                        founding.place(clusterId, members).shards(),
+                        settings)
+                .at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
     public Placement placement() {

@@ -96,6 +96,11 @@ final class Roster implements Health {
         return null;
     }
 
+    Build buildOf(String node) {
+        Heard last = heard.get(node);
+        return last != null && of(node).isAlive() ? last.heartbeat.build() : Build.UNKNOWN;
+    }
+
     /** The last heartbeat of each live node, oldest first. */
     Stream<DirectoryQuery.Heartbeat> alive() {
         return heard.values().stream()

@@ -11,6 +11,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -96,8 +97,18 @@ final class Supervisor implements Tenure {
         Placement now = directory.placement();
         if (proposedVersion <= now.version()) {
             List<Shard> shards = now.isFounded() && hasHeardAll() ? Planner.plan(now, roster) : now.shards();
-            propose(now, now.next(now.isFounded() || allLed, members(now, shards), shards));
+            Placement next = now.next(now.isFounded() || allLed, members(now, shards), shards);
+            propose(now, next.at(nextLevel(next)));
         }
+    }
+
+    /** A member that is down holds the level, since it may return with its old build. */
+    private ClusterLevel nextLevel(Placement next) {
+        Build all = next.members().stream()
+                .map(member -> roster.buildOf(member.name()))
+                .reduce(Build::and)
+                .orElseThrow();
+        return next.level().next(all.supports(), all.requires());
     }
 
     private Collection<Member> members(Placement now, List<Shard> shards) {
@@ -108,6 +119,7 @@ final class Supervisor implements Tenure {
             }
         }
         roster.alive()
+                .filter(last -> last.build().supports().atLeast(now.level().required()))
                 .map(DirectoryQuery.Heartbeat::member)
                 .forEach(heard -> members.merge(heard.name(), heard, (known, _) -> heard.with(known.state())));
         return members.values();
@@ -126,6 +138,7 @@ final class Supervisor implements Tenure {
         if (next.isFounded() != now.isFounded()
                 || !change.members().isEmpty()
                 || !change.forgotten().isEmpty()
+                || !change.settings().isEmpty()
                 || !change.shards().isEmpty()) {
             proposedVersion = next.version();
             leader.propose(now.isFounded() ? new DirectoryCommand.Amend(change) : new DirectoryCommand.Replace(next));

@@ -23,11 +23,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 
 /**
  * Has both ends of a connection prove that they know the cluster's secret, before any packet passes. Each sends a
- * nonce, then its address with a signature over that, the other's nonce and its own side.
+ * nonce and the feature levels that it can work at, then its address with a signature over that, the other's nonce and its own side.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     static final int MAX_FRAME_BYTES = 1024;
@@ -35,19 +36,25 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final AtomicLong LOGGED_SECOND = new AtomicLong();
-    private static final int PROTOCOL_VERSION = 1;
     private static final long TIMEOUT_S = 10;
 
     private final SecretKeySpec secret;
     private final String ownAddress;
+    private final FeatureLevel required;
     private final boolean dialled;
     private final BiConsumer<Channel, String> onProven;
     private final byte[] nonce = new byte[16];
     private boolean answered;
 
-    Handshake(SecretKeySpec secret, String ownAddress, boolean dialled, BiConsumer<Channel, String> onProven) {
+    Handshake(
+            SecretKeySpec secret,
+            String ownAddress,
+            FeatureLevel required,
+            boolean dialled,
+            BiConsumer<Channel, String> onProven) {
         this.secret = secret;
         this.ownAddress = ownAddress;
+        this.required = required;
         this.dialled = dialled;
         this.onProven = onProven;
         RANDOM.nextBytes(nonce);
@@ -55,7 +62,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        send(context, new Encoder().number(PROTOCOL_VERSION).bytes(nonce));
+        send(context, new Encoder().number(required.number()).bytes(nonce).number(FeatureLevel.LATEST.number()));
         context.executor()
                 .schedule(
                         () -> {
@@ -73,11 +80,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         Decoder in = new Decoder(ByteBufUtil.getBytes(frame));
         if (!answered) {
             answered = true;
-            long version = in.number();
-            if (version != PROTOCOL_VERSION) {
-                throw new MalformedException("it speaks protocol " + version + ", not " + PROTOCOL_VERSION);
-            }
-            send(context, new Encoder().text(ownAddress).bytes(sign(dialled, in.bytes(), ownAddress)));
+            long theyRequire = in.number();
+            byte[] challenge = in.bytes();
+            checkLevels(theyRequire, in.remaining() > 0 ? in.number() : FeatureLevel.V0_2.number());
+            send(context, new Encoder().text(ownAddress).bytes(sign(dialled, challenge, ownAddress)));
             return;
         }
         String address = in.text();
@@ -86,6 +92,16 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         }
         context.pipeline().remove(this);
         onProven.accept(context.channel(), address);
+    }
+
+    private void checkLevels(long theyRequire, long theySupport) {
+        if (theyRequire > FeatureLevel.LATEST.number()) {
+            throw new MalformedException("its cluster needs a later release than this node's; upgrade this node");
+        }
+        if (theySupport < required.number()) {
+            throw new MalformedException(
+                    "it is too old: this cluster needs release " + required.release() + " or later");
+        }
     }
 
     @Override

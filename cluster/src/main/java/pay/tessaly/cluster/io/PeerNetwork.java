@@ -35,10 +35,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
 /** TCP between nodes. Each loop dials a peer when it first has a packet for it, and packets flow only that way. */
@@ -78,6 +80,7 @@ public final class PeerNetwork implements Network {
     /** Accepted connections that have yet to prove themselves, oldest first. */
     private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
 
+    private volatile Supplier<FeatureLevel> requiredLevel = () -> FeatureLevel.V0_2;
     private final String ownAddress;
     private final SecretKeySpec secret;
     private final List<Map<String, Link>> linksByLoop;
@@ -98,6 +101,11 @@ public final class PeerNetwork implements Network {
             throw new IllegalArgumentException("expected HOST:PORT, found " + address);
         }
         return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+
+    /** Turns away nodes whose build is older than what this gives at the time. */
+    public void require(Supplier<FeatureLevel> level) {
+        requiredLevel = level;
     }
 
     public void listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
@@ -214,7 +222,7 @@ public final class PeerNetwork implements Network {
                                 new IdleStateHandler(0, 0, dialled ? IDLE_S : 2 * IDLE_S),
                                 new LengthFieldPrepender(LENGTH_BYTES))
                         .addLast(FRAMES, frames(Handshake.MAX_FRAME_BYTES))
-                        .addLast(new Handshake(secret, ownAddress, dialled, onProven));
+                        .addLast(new Handshake(secret, ownAddress, requiredLevel.get(), dialled, onProven));
             }
         };
     }

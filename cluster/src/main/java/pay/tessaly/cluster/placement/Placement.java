@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashRange;
 
 /** The cluster's members and shards at one version. Immutable. */
@@ -31,6 +32,7 @@ public final class Placement implements Encodable {
     private final List<Shard> shards;
     private final NavigableMap<String, String> settings;
     private final Map<String, List<Shard>> byKind;
+    private final ClusterLevel level;
 
     /**
      * @param founded whether every shard has had a leader. Before that no client is served, so an empty replica has lost nothing
@@ -46,6 +48,7 @@ public final class Placement implements Encodable {
         this.settings = Collections.unmodifiableNavigableMap(new TreeMap<>(settings));
         this.clusterId = clusterId;
         clusterName = settings.getOrDefault(NAME_SETTING, Long.toString(clusterId, Character.MAX_RADIX));
+        level = ClusterLevel.in(settings);
         this.version = version;
         this.founded = founded;
         members.stream()
@@ -65,6 +68,22 @@ public final class Placement implements Encodable {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.compute(name, (_, _) -> value.isEmpty() ? null : value);
         return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
+    }
+
+    /** The same version, at another feature level. */
+    public Placement at(ClusterLevel other) {
+        return other.equals(level)
+                ? this
+                : new Placement(clusterId, version, founded, members.values(), shards, other.addTo(settings));
+    }
+
+    public ClusterLevel level() {
+        return level;
+    }
+
+    /** Every node runs a build that has this level, and always will. */
+    public FeatureLevel featureLevel() {
+        return level.active();
     }
 
     /** A few small values that every node needs, such as keys. They reach all nodes within about a second. */

@@ -5,6 +5,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
@@ -20,6 +21,12 @@ public interface Service extends Encodable {
 
     /** @param result where to write the answer, if someone is waiting for it here */
     void apply(Decoder command, long timeMs, @Nullable Encoder result);
+
+    /**
+     * The shard's feature level has risen, between two commands. For an image of that level it is called on the empty
+     * service, before {@link #load}.
+     */
+    default void upgrade(FeatureLevel level) {}
 
     void load(Decoder image);
 

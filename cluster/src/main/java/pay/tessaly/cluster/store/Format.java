@@ -3,64 +3,88 @@ package pay.tessaly.cluster.store;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 
-/** The header that every stored file starts with. */
+/**
+ * The header that every stored file starts with. Its version is the number of the feature level whose form the file
+ * has, and every version up to this build's can be read.
+ */
 public enum Format {
-    NODE(1),
-    LOG(1),
-    /** Also covers the binary form of the shard's state, and of the commands in its log. */
-    CHECKPOINT(1),
+    NODE,
+    LOG,
+    /** The shard's state inside it has a level of its own. */
+    CHECKPOINT,
     /** Also covers the index, which is made from it. */
-    HISTORY(1),
-    BACKUP(1),
-    RUN(1);
+    HISTORY,
+    BACKUP,
+    RUN;
 
-    /** A file from another release. The node refuses to start, and changes nothing. */
+    /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {
         UnknownVersionException(String message) {
             super(message);
         }
     }
 
-    private final int version;
-
-    Format(int version) {
-        this.version = version;
-    }
+    /** A file's payload, and the level whose form it has. */
+    public record Versioned(FeatureLevel level, Decoder payload) {}
 
     Encoder header() {
-        return new Encoder().checked(new Encoder().text(name()).number(version));
+        return header(FeatureLevel.V0_2);
+    }
+
+    Encoder header(FeatureLevel level) {
+        return new Encoder().checked(new Encoder().text(name()).number(level.number()));
     }
 
     /** Returns false if the header is damaged. */
     boolean readHeader(Decoder in, String file) {
-        Decoder header = in.checked();
-        if (header == null) {
-            return false;
-        }
-        String found = header.text() + " version " + header.number();
-        String expected = name() + " version " + version;
-        if (!found.equals(expected)) {
-            throw new UnknownVersionException(
-                    "%s is in the format %s, but this release reads %s. Run the release that wrote it, or a later one."
-                            .formatted(file, found, expected));
-        }
-        return true;
+        return readLevel(in, file) != null;
     }
 
-    /** Replaces a file that has one payload. */
+    /** Returns null if the header is damaged. */
+    @Nullable
+    FeatureLevel readLevel(Decoder in, String file) {
+        Decoder header = in.checked();
+        if (header == null) {
+            return null;
+        }
+        String format = header.text();
+        long version = header.number();
+        if (!format.equals(name()) || version < 1 || version > FeatureLevel.LATEST.number()) {
+            throw new UnknownVersionException(
+                    "%s is in the format %s version %d, but this release reads %s up to version %d. Run the release that wrote it, or a later one."
+                            .formatted(file, format, version, name(), FeatureLevel.LATEST.number()));
+        }
+        return FeatureLevel.of(version);
+    }
+
+    /** Replaces a file whose one payload has had the same form in every release. */
     public void write(Disk disk, String file, Encoder payload) {
-        disk.replace(file, header().checked(payload).toBytes());
+        write(disk, file, FeatureLevel.V0_2, payload);
+    }
+
+    /** Replaces a file that has one payload. Builds below the level can no longer open it. */
+    public void write(Disk disk, String file, FeatureLevel level, Encoder payload) {
+        disk.replace(file, header(level).checked(payload).toBytes());
     }
 
     /** The payload that {@link #write} wrote, or null if the file is missing or damaged. */
     public @Nullable Decoder read(Disk disk, String file) {
+        Versioned found = readVersioned(disk, file);
+        return found == null ? null : found.payload;
+    }
+
+    /** Like {@link #read}, for a payload whose form depends on its level. */
+    public @Nullable Versioned readVersioned(Disk disk, String file) {
         byte[] content = disk.read(file);
         if (content == null) {
             return null;
         }
         Decoder in = new Decoder(content);
-        return readHeader(in, file) ? in.checked() : null;
+        FeatureLevel level = readLevel(in, file);
+        Decoder payload = level == null ? null : in.checked();
+        return level == null || payload == null ? null : new Versioned(level, payload);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.saga.Book;
@@ -29,6 +30,7 @@ public final class Orchestrator implements Book {
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
     private final Outbox outbox;
+    private FeatureLevel level = FeatureLevel.V0_2;
 
     public Orchestrator(Archive archive, int ledgerShards) {
         checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
@@ -203,6 +205,16 @@ public final class Orchestrator implements Book {
 
     public Outbox outbox() {
         return outbox;
+    }
+
+    @Override
+    public FeatureLevel level() {
+        return level;
+    }
+
+    @Override
+    public void upgrade(FeatureLevel next) {
+        level = next;
     }
 
     @Override

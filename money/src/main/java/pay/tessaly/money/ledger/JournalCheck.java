@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Stored;
 
@@ -41,12 +42,15 @@ public final class JournalCheck {
      */
     public JournalCheck(byte[] image, Set<Long> headsWanted) {
         this.image = new Decoder(image);
+        FeatureLevel.readMark(this.image);
         this.headsWanted = headsWanted;
         noteHead();
     }
 
     public static long entriesIn(byte[] image) {
-        return Journal.readChain(new Decoder(image)).entries();
+        Decoder in = new Decoder(image);
+        FeatureLevel.readMark(in);
+        return Journal.readChain(in).entries();
     }
 
     /** Takes each record of the archive in order. */

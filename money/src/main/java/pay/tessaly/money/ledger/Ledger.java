@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Effects;
@@ -27,6 +28,7 @@ public final class Ledger implements Book {
     private final Journal journal;
     private final Sagas<Payout> payouts;
     private final Finance finance;
+    private FeatureLevel level = FeatureLevel.V0_2;
 
     /** For each checkout shard, the number of the last outbox entry that is posted. */
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
@@ -143,6 +145,16 @@ public final class Ledger implements Book {
 
     public Journal journal() {
         return journal;
+    }
+
+    @Override
+    public FeatureLevel level() {
+        return level;
+    }
+
+    @Override
+    public void upgrade(FeatureLevel next) {
+        level = next;
     }
 
     @Override

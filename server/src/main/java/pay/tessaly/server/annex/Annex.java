@@ -2,6 +2,7 @@ package pay.tessaly.server.annex;
 
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.saga.Reply;
@@ -31,6 +32,9 @@ public interface Annex extends Encodable {
     void check(Decoder command);
 
     Reply apply(Decoder command, long nowMs);
+
+    /** See {@link pay.tessaly.cluster.service.Service#upgrade}. */
+    default void upgrade(FeatureLevel level) {}
 
     void load(Decoder image);
 

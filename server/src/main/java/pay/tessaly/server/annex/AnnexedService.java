@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
@@ -40,6 +41,12 @@ public record AnnexedService(Service main, List<Annex> annexes) implements Servi
 
     private static boolean isForAnnex(Decoder message) {
         return message.fork().count() >= Annex.FIRST_TAG;
+    }
+
+    @Override
+    public void upgrade(FeatureLevel level) {
+        main.upgrade(level);
+        annexes.forEach(annex -> annex.upgrade(level));
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.service.Tenure;
@@ -28,6 +29,11 @@ final class BookService implements Service {
         if (result != null) {
             reply.writeReply(result);
         }
+    }
+
+    @Override
+    public void upgrade(FeatureLevel level) {
+        book.upgrade(level);
     }
 
     @Override

@@ -8,6 +8,7 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Tenure;
 import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -46,6 +47,15 @@ abstract class BookTenure implements Tenure, Effects {
                 () -> Restored.backupAtMs(lane.view().placement()),
                 command -> lane.router().write(site.shard().id(), command, _ -> {}));
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
+    }
+
+    /** The answer to a command that is newer than the shard, or null. */
+    @Nullable
+    Answer refusalByLevel(Command command) {
+        return book.level().atLeast(command.since())
+                ? null
+                : Answer.unavailable("this needs every node to run release "
+                        + command.since().release() + " or later");
     }
 
     /** Answers the queries that only this kind of shard knows. */

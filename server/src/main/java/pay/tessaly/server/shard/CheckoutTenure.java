@@ -67,8 +67,14 @@ final class CheckoutTenure extends BookTenure {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
-        return switch (CheckoutCommand.read(command)) {
+    public @Nullable Answer screen(Decoder in, Encoder logged) {
+        CheckoutCommand command = CheckoutCommand.read(in);
+        Answer tooNew = refusalByLevel(command);
+        return tooNew != null ? tooNew : screen(command, logged);
+    }
+
+    private @Nullable Answer screen(CheckoutCommand command, Encoder logged) {
+        return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->

@@ -56,8 +56,14 @@ final class LedgerTenure extends BookTenure {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
-        return switch (LedgerCommand.read(command)) {
+    public @Nullable Answer screen(Decoder in, Encoder logged) {
+        LedgerCommand command = LedgerCommand.read(in);
+        Answer tooNew = refusalByLevel(command);
+        return tooNew != null ? tooNew : screen(command);
+    }
+
+    private @Nullable Answer screen(LedgerCommand command) {
+        return switch (command) {
             case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
                 refusal(Saga.key(payOut.seller(), payOut.id()));

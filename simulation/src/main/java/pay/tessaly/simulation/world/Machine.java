@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.host.Host;
@@ -37,6 +38,7 @@ public final class Machine {
     private NodeProcess process;
     private @Nullable Server server;
     private @Nullable List<Runnable> heldTimers;
+    private FeatureLevel build;
     private long wallErrorMs;
     private boolean acceptDataLoss;
     private boolean retired;
@@ -45,6 +47,7 @@ public final class Machine {
         this.world = world;
         this.member = member;
         time = world.time();
+        build = world.build();
         disk = new MemoryDisk(time);
         driftPerMillion = time.random().nextInt(-MAX_DRIFT_PER_MILLION, MAX_DRIFT_PER_MILLION);
         process = new NodeProcess(time, name());
@@ -122,7 +125,7 @@ public final class Machine {
 
     private ServerConfig config(LossConsent consent) {
         return new ServerConfig(
-                new NodeConfig(member, world.seeds(), consent, world.shape().logSegmentBytes(), Terms.NONE),
+                new NodeConfig(member, world.seeds(), consent, world.shape().logSegmentBytes(), Terms.NONE, build),
                 Client.ADMIN_KEY,
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
@@ -189,6 +192,11 @@ public final class Machine {
 
     public void setWallErrorMs(long errorMs) {
         wallErrorMs = errorMs;
+    }
+
+    /** From its next start it runs the newest build. */
+    public void upgrade() {
+        build = FeatureLevel.LATEST;
     }
 
     /** For its next starts. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -34,9 +35,16 @@ public final class World {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
+    private final FeatureLevel build;
     private boolean healed;
 
     public World(Timeline time, Shape shape) {
+        this(time, shape, FeatureLevel.LATEST);
+    }
+
+    /** @param build the release that machines play until they are upgraded */
+    public World(Timeline time, Shape shape, FeatureLevel build) {
+        this.build = build;
         this.time = time;
         this.shape = shape;
         wires = new Wires(time);
@@ -156,6 +164,10 @@ public final class World {
 
     public Timeline time() {
         return time;
+    }
+
+    FeatureLevel build() {
+        return build;
     }
 
     public Shape shape() {

@@ -1,0 +1,51 @@
+package pay.tessaly.base;
+
+import java.util.List;
+
+/**
+ * The formats and rules that came with a release. A build can work at every level up to its own, and a cluster's level
+ * rises only once all its nodes can follow.
+ */
+public enum FeatureLevel {
+    V0_2,
+    V0_3;
+
+    private static final List<FeatureLevel> ALL = List.of(values());
+    public static final FeatureLevel LATEST = ALL.getLast();
+
+    public boolean atLeast(FeatureLevel other) {
+        return compareTo(other) >= 0;
+    }
+
+    /** How it is stored. It is also the version of the files and of the protocol between nodes at this level. */
+    public int number() {
+        return ordinal() + 1;
+    }
+
+    /** The first release that has it, as in {@code 0.3}. */
+    public String release() {
+        return name().substring(1).replace('_', '.');
+    }
+
+    public static FeatureLevel of(long number) {
+        if (number < 1 || number > ALL.size()) {
+            throw MalformedException.unknown("feature level", number);
+        }
+        return ALL.get((int) number - 1);
+    }
+
+    /** The newest level that this build shares with one that can work up to this number. */
+    public static FeatureLevel sharedWith(long number) {
+        return of(Math.min(number, LATEST.number()));
+    }
+
+    /** Starts an image or a command with this level. Nothing of the first level starts with a negative number. */
+    public Encoder writeMark(Encoder out) {
+        return this == V0_2 ? out : out.number(-number());
+    }
+
+    /** Takes the mark, if there is one. */
+    public static FeatureLevel readMark(Decoder in) {
+        return in.remaining() > 0 && in.fork().number() < 0 ? of(-in.number()) : V0_2;
+    }
+}
