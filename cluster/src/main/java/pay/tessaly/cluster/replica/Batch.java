@@ -10,6 +10,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.QuorumMark;
 
 /** Commands that commit as one log entry, after the leader's time of day, and the callers who wait for them. */
 final class Batch {
@@ -33,7 +34,7 @@ final class Batch {
     }
 
     byte[] seal(long timeMs) {
-        Encoder time = new Encoder(16).number(timeMs);
+        Encoder time = new Encoder(16).number(Math.max(1, timeMs));
         byte[] sealed = Arrays.copyOf(time.array(), time.size() + commands.size());
         System.arraycopy(commands.array(), 0, sealed, time.size(), commands.size());
         return sealed;
@@ -45,7 +46,7 @@ final class Batch {
 
     /** @param own the batch that these bytes were sealed from, if this replica did that and still leads */
     static void apply(byte[] sealed, Service service, @Nullable Batch own) {
-        if (sealed.length == 0) {
+        if (sealed.length == 0 || QuorumMark.isMark(sealed)) {
             return;
         }
         Decoder in = new Decoder(sealed);

@@ -67,8 +67,10 @@ final class Export {
                 }
                 Snapshot snapshot =
                         snapshots.computeIfAbsent(store.log().applied().index(), _ -> store.snapshot(service));
-                reply.accept(Answer.ok(out -> snapshot.applied()
-                        .write(out.number(snapshot.historyEnd()).number(snapshot.image().length))));
+                reply.accept(Answer.ok(out -> {
+                    snapshot.applied().write(out.number(snapshot.historyEnd()).number(snapshot.image().length));
+                    snapshot.mark().write(out);
+                }));
             }
             case IMAGE -> {
                 Snapshot snapshot = snapshots.get(request.number());
@@ -82,7 +84,9 @@ final class Export {
                                         Math.min(snapshot.image().length, from + PIECE_BYTES))));
             }
             case FENCE -> {
-                boolean known = store.log().epoch(request.count()) >= request.count();
+                int slot = request.count();
+                boolean known = store.log().epoch(slot) >= request.count()
+                        && !store.log().mark().excludes(slot);
                 store.log()
                         .whenDurable(
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));

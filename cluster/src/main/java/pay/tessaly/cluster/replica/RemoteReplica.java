@@ -7,6 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.Snapshot;
 
 /** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
@@ -30,7 +31,7 @@ public record RemoteReplica(Router router, int shard, String address) {
             Decoder in = new Decoder(answer);
             long historyEnd = in.number();
             byte[] image = new byte[in.count()];
-            fill(new Snapshot(LogPosition.read(in), historyEnd, image), 0, then);
+            fill(new Snapshot(LogPosition.read(in), QuorumMark.read(in), historyEnd, image), 0, then);
         });
     }
 

@@ -13,10 +13,12 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
     @Override
     public void write(Encoder out) {
         log.write(out.number(walPosition).number(historyEnd));
-        out.bytes(image);
+        log.appliedMark.write(out.bytes(image));
     }
 
     static Checkpoint read(Decoder in) {
-        return new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
+        Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
+        checkpoint.log.appliedMark = QuorumMark.read(in);
+        return checkpoint;
     }
 }

@@ -25,6 +25,9 @@ final class LogState implements Encodable {
     int filledSeat;
     LogPosition applied = LogPosition.EMPTY;
 
+    /** The last among the applied entries. */
+    QuorumMark appliedMark = QuorumMark.ALL_IN;
+
     /** How far the log was known to be committed when the node stopped. */
     long committedIndex;
 

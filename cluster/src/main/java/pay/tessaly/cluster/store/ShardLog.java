@@ -82,6 +82,7 @@ public final class ShardLog {
     public LogItem applyNext() {
         LogItem item = state.unapplied.remove();
         state.applied = item.position();
+        state.appliedMark = state.appliedMark.after(item);
         return item;
     }
 
@@ -96,6 +97,19 @@ public final class ShardLog {
 
     public LogPosition last() {
         return state.last();
+    }
+
+    /** The last mark in this log, committed or not. */
+    public QuorumMark mark() {
+        QuorumMark mark = state.appliedMark;
+        for (LogItem item : state.unapplied) {
+            mark = mark.after(item);
+        }
+        return mark;
+    }
+
+    public QuorumMark appliedMark() {
+        return state.appliedMark;
     }
 
     public List<LogItem> unapplied() {

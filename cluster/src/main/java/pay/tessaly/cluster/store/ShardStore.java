@@ -55,7 +55,9 @@ public final class ShardStore {
         long end = start == null ? HistoryFile.START : start.historyEnd();
         Runnable open = () -> stored = new HistoryFile(disk, Storage.folderOf(shard), end);
         if (start == null) {
-            jobs.run(open, () -> restartFrom(new Snapshot(LogPosition.EMPTY, end, new byte[0]), then));
+            jobs.run(
+                    open,
+                    () -> restartFrom(new Snapshot(LogPosition.EMPTY, QuorumMark.ALL_IN, end, new byte[0]), then));
             return;
         }
         jobs.run(
@@ -74,6 +76,7 @@ public final class ShardStore {
     public void restartFrom(Snapshot snapshot, Consumer<byte[]> then) {
         state.unapplied.clear();
         state.applied = snapshot.applied();
+        state.appliedMark = snapshot.mark();
         log.raiseTerm(snapshot.applied().term());
         save(snapshot, () -> {
             history = new History(file(), jobs, snapshot.historyEnd());
@@ -93,7 +96,7 @@ public final class ShardStore {
         Encoder image = new Encoder(imageBytes + imageBytes / 4);
         machine.write(image);
         imageBytes = image.size();
-        return new Snapshot(state.applied, archive().end(), image.toBytes());
+        return new Snapshot(state.applied, state.appliedMark, archive().end(), image.toBytes());
     }
 
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
