@@ -2,6 +2,7 @@ package pay.tessaly.cluster.route;
 
 import static java.util.Objects.requireNonNull;
 
+import pay.tessaly.cluster.health.NodeHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,7 @@ public final class View {
     private record Known(Placement placement, AtomicIntegerArray witnessed, AtomicIntegerArray guessed) {}
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
+    private final NodeHealth health = new NodeHealth();
     private volatile @Nullable Known known;
     private volatile List<Integer> reported = List.of();
 
@@ -88,6 +90,10 @@ public final class View {
             return witnessed;
         }
         return slots.isEmpty() ? Shard.NO_SLOT : slots.get(shard);
+    }
+
+    public NodeHealth health() {
+        return health;
     }
 
     /** This node's replicas, by shard. Each replica keeps its own entry. */

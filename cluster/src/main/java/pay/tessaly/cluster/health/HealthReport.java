@@ -1,0 +1,27 @@
+package pay.tessaly.cluster.health;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * One node's health, as others are told of it.
+ *
+ * @param impaired it fails a check that most nodes pass, or lately did, and so shouldn't lead
+ */
+public record HealthReport(boolean impaired, List<Failure> failures) implements Encodable {
+    public static final HealthReport HEALTHY = new HealthReport(false, List.of());
+
+    /** @param detail what is wrong, for an operator */
+    public record Failure(String check, String detail) {}
+
+    @Override
+    public void write(Encoder out) {
+        out.flag(impaired).list(failures, (failure, to) -> to.text(failure.check).text(failure.detail));
+    }
+
+    public static HealthReport read(Decoder in) {
+        return new HealthReport(in.flag(), in.list(from -> new Failure(from.text(), from.text())));
+    }
+}
