@@ -71,24 +71,25 @@ class OperationsIT {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # scope,   checkout, its read, balance, payout, keys
-            checkout,  200,      200,      403,     403,    403
-            finance,   403,      200,      200,     200,    403
-            read-only, 403,      200,      200,     403,    403
-            admin,     200,      200,      200,     200,    200
+            # scope,   checkout, its read, books, payout, keys
+            checkout,  200,      200,      403,   403,    403
+            finance,   403,      200,      200,   200,    403
+            read-only, 403,      200,      200,   403,    403
+            admin,     200,      200,      200,   200,    200
             """)
-    void aKeyDoesWhatItsScopeAllows(String scope, int checkout, int read, int balance, int payout, int keys)
+    void aKeyDoesWhatItsScopeAllows(String scope, int checkout, int read, int books, int payout, int keys)
             throws Exception {
         admin.require("PUT", "/v1/checkouts/scoped?wait=20", ORDER);
         AdminClient holder = new AdminClient(url(0), createKey("scope-" + scope, scope));
         assertThat(List.of(
                         holder.send("PUT", "/v1/checkouts/scoped", ORDER),
                         holder.get("/v1/checkouts/scoped"),
+                        holder.get("/v1/checkouts/scoped/entries"),
                         holder.get("/v1/trial-balance"),
                         holder.send("PUT", "/v1/sellers/s-2/payouts/p-1", "{\"currency\": \"USD\", \"amount\": 1}"),
                         holder.get("/v1/keys")))
                 .extracting(AdminClient.Answer::status)
-                .containsExactly(checkout, read, balance, payout, keys);
+                .containsExactly(checkout, read, books, books, payout, keys);
     }
 
     @Test
@@ -114,6 +115,10 @@ class OperationsIT {
         onEveryNode(node -> callBack(node, next) == 204 && callBack(node, SECRETS.webhookSecret()) == 204);
         tpay(0, Map.of("TPAY_NEW_WEBHOOK_SECRET", next), "rotate-webhook-secret", "--overlap=0");
         onEveryNode(node -> callBack(node, next) == 204 && callBack(node, SECRETS.webhookSecret()) == 401);
+        tpay(0, Map.of("TPAY_NEW_WEBHOOK_SECRET", next), "rotate-webhook-secret");
+        assertThat(callBack(url(0), SECRETS.webhookSecret()))
+                .as("after a repeat with an overlap")
+                .isEqualTo(401);
         assertThat(storedBytes()).contains("webhook-secret").doesNotContain(next.substring(6));
     }
 
@@ -224,7 +229,7 @@ class OperationsIT {
         int port = Ports.random(3).first();
         Map<String, String> secrets = Map.of(
                 "TPAY_ADMIN_KEY",
-                "a",
+                SECRETS.adminKey(),
                 "TPAY_CLUSTER_SECRET",
                 SECRETS.clusterSecret(),
                 "TPAY_GATEWAY_KEY",

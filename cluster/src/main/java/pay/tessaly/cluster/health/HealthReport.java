@@ -18,7 +18,8 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
 
     @Override
     public void write(Encoder out) {
-        out.flag(impaired).list(failures, (failure, to) -> to.text(failure.check).text(failure.detail));
+        out.flag(impaired)
+                .list(failures, (failure, to) -> to.text(failure.check).text(failure.detail));
     }
 
     public static HealthReport read(Decoder in) {

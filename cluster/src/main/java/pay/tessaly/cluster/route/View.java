@@ -2,12 +2,12 @@ package pay.tessaly.cluster.route;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.cluster.health.NodeHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;

@@ -71,9 +71,11 @@ public final class CallbackSecrets {
         }
         String written = seal.open(sealed);
         if (written == null) {
+            // TPAY_WEBHOOK_SECRET can't stand in: it may be the very secret that the rotation retired.
             LOG.warn(
-                    "TPAY_CLUSTER_SECRET has changed since the webhook secret was rotated, so TPAY_WEBHOOK_SECRET is used");
-            return configured;
+                    "a webhook secret was saved under another TPAY_CLUSTER_SECRET, so callbacks that are signed with it"
+                            + " are refused; run `tpay rotate-webhook-secret` with the gateway's present one");
+            return null;
         }
         return new WebhookSecret(written);
     }
@@ -82,7 +84,10 @@ public final class CallbackSecrets {
         return new Route("PUT", "/v1/gateway/webhook-secret", Route.Access.ADMIN, this::rotate);
     }
 
-    /** Giving the current secret again only changes the overlap, so a retry can't push the previous one out. */
+    /**
+     * Giving the current secret again only changes the overlap, so a retry can't push the previous one out. Nor can it
+     * bring that one back once its overlap has ended.
+     */
     private void rotate(Exchange exchange) {
         Fields body = exchange.body(Set.of("secret", "overlap_s"));
         String secret = body.text("secret");
@@ -91,14 +96,25 @@ public final class CallbackSecrets {
         } catch (IllegalArgumentException _) {
             throw body.invalid("secret", "must be whsec_ and then its bytes in base64");
         }
-        long untilMs =
-                exchange.lane().loop().wallMs() + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
-        String[] before = setting(exchange).split(" ");
-        boolean repeated = !Set.of(CONFIGURED, NONE).contains(before[0]) && secret.equals(seal.open(before[0]));
-        exchange.configure(SETTING, seal.close(secret) + ' ' + before[repeated ? 1 : 0] + ' ' + untilMs, () -> {
+        long wallMs = exchange.lane().loop().wallMs();
+        long untilMs = wallMs + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
+        String previous = untilMs == wallMs ? NONE : previous(setting(exchange).split(" "), secret, wallMs);
+        exchange.configure(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
             exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
         });
+    }
+
+    /** The sealed secret that overlaps with a new one. */
+    private String previous(String[] before, String secret, long wallMs) {
+        if (Set.of(CONFIGURED, NONE).contains(before[0])) {
+            return before[0];
+        }
+        String current = seal.open(before[0]);
+        if (secret.equals(current)) {
+            return wallMs < Long.parseLong(before[2]) ? before[1] : NONE;
+        }
+        return current == null ? NONE : before[0];
     }
 
     private static String setting(Exchange exchange) {

@@ -29,10 +29,15 @@ public enum Scope {
         return this == ADMIN
                 || switch (route.access()) {
                     case OPEN, GATEWAY -> true;
-                    case READ -> this != CHECKOUT || route.path().startsWith("/v1/checkouts/");
+                    case READ -> this != CHECKOUT || isAboutOneCheckout(route.path());
                     case CHECKOUT -> this == CHECKOUT;
                     case FINANCE -> this == FINANCE;
                     case SETUP, ADMIN -> false;
                 };
+    }
+
+    /** A checkout's entries are part of the ledger: they show fees, adjustments and what finance did about a break. */
+    private static boolean isAboutOneCheckout(String path) {
+        return path.startsWith("/v1/checkouts/") && !path.endsWith("/entries");
     }
 }

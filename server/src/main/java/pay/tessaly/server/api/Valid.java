@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Currency;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class Valid {
     private static final int MAX_ID_CHARS = 64;
     private static final int MAX_TOKEN_CHARS = 255;
-    private static final Pattern CARD_DIGITS = Pattern.compile("[0-9]{12,19}");
-    private static final Pattern SEPARATORS = Pattern.compile("[\\s.-]");
     private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
             .map(Currency::getCurrencyCode)
             .collect(Collectors.toUnmodifiableSet());
@@ -51,20 +48,9 @@ public final class Valid {
                 || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
             throw Problem.invalid(field, "must be 1 to 255 characters");
         }
-        if (!Character.isLetter(text.charAt(0))
-                && isCardNumber(SEPARATORS.matcher(text).replaceAll(""))) {
+        if (CardNumbers.occursIn(text)) {
             throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
         }
         return text;
-    }
-
-    /** The right length, and Luhn's check digit. */
-    private static boolean isCardNumber(String digits) {
-        int sum = 0;
-        for (int i = 0; i < digits.length(); i++) {
-            int value = (digits.charAt(digits.length() - 1 - i) - '0') << (i % 2);
-            sum += value / 10 + value % 10;
-        }
-        return sum % 10 == 0 && CARD_DIGITS.matcher(digits).matches();
     }
 }

@@ -18,6 +18,11 @@ public final class Views {
     private Views() {}
 
     public static void checkout(Checkout checkout, JsonGenerator json) {
+        checkoutWithoutToken(checkout, json);
+        json.writeStringProperty("payment_method", checkout.order().paymentMethod());
+    }
+
+    public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {
         Order order = checkout.order();
         String status = switch (checkout.phase()) {
             case AUTHORIZING -> "pending";
@@ -33,8 +38,7 @@ public final class Views {
                 checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
                 json);
         json.writeStringProperty("shopper", order.shopper()).writeStringProperty("currency", order.currency());
-        json.writeStringProperty("payment_method", order.paymentMethod())
-                .writeNumberProperty("timeout_s", order.timeoutS());
+        json.writeNumberProperty("timeout_s", order.timeoutS());
         json.writeStringProperty("capture", order.manualCapture() ? "manual" : "automatic")
                 .writeArrayPropertyStart("legs");
         for (int i = 0; i < order.legs().size(); i++) {

@@ -91,7 +91,7 @@ final class Delivery {
         }
         batchEnd = page.next();
         page.events().stream()
-                .map(Event::view)
+                .map(Event::viewForWebhook)
                 .filter(event -> webhook.types().contains(event.type()))
                 .forEach(unsent::add);
         if (unsent.isEmpty()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -64,11 +65,21 @@ record Event(int kind, String key, byte[] value) implements Encodable {
     }
 
     View view() {
+        return view(Views::checkout);
+    }
+
+    /** A webhook's receiver has shown no key, and a payment token can be charged again. */
+    View viewForWebhook() {
+        return view(Views::checkoutWithoutToken);
+    }
+
+    private View view(BiConsumer<Checkout, JsonGenerator> showCheckout) {
         Decoder in = new Decoder(value);
         return switch (kind) {
             case Stored.CHECKOUT -> {
                 Checkout checkout = Checkout.read(key, in);
-                yield new View("checkout." + Json.name(checkout.phase()), key, json -> Views.checkout(checkout, json));
+                yield new View(
+                        "checkout." + Json.name(checkout.phase()), key, json -> showCheckout.accept(checkout, json));
             }
             case Stored.REFUND -> {
                 Refund refund = Refund.read(key, in);

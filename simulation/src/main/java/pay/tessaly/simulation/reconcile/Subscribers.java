@@ -85,10 +85,17 @@ public final class Subscribers implements Scenario {
                 .forEach(ending -> Violation.unless(outcomes.contains(ending.body()), "no event tells of %s", ending));
         Violation.unless(
                 world.time().passUntil(() -> received.size() >= followed.size(), 90_000)
-                        && received.equals(Set.copyOf(followed)),
+                        && received.equals(
+                                followed.stream().map(Subscribers::withoutToken).collect(Collectors.toSet())),
                 "the webhook got %d of %d events",
                 received.size(),
                 followed.size());
         world.time().count("events", followed.size());
+    }
+
+    private static JsonNode withoutToken(JsonNode event) {
+        JsonNode copy = event.deepCopy();
+        copy.withObjectProperty("data").remove("payment_method");
+        return copy;
     }
 }
