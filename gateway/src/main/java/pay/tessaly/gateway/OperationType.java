@@ -2,7 +2,7 @@ package pay.tessaly.gateway;
 
 import java.util.Locale;
 
-/** What an operation does. The gateway starts the last two by itself. */
+/** What an operation does. The gateway starts those after {@link #PAYOUT} by itself. */
 public enum OperationType {
     AUTHORIZATION,
     CAPTURE,
@@ -10,9 +10,18 @@ public enum OperationType {
     REFUND,
     PAYOUT,
     CHARGEBACK,
-    PAYOUT_RETURN;
+    PAYOUT_RETURN,
+    CHARGEBACK_REVERSAL,
+    FEE,
+    BANK_TRANSFER,
+    /** Not in the protocol. It stands for a type that a gateway adds without notice. */
+    RESERVE_HOLD;
 
     private final String label = name().toLowerCase(Locale.ROOT);
+
+    public boolean isStartedByGateway() {
+        return compareTo(PAYOUT) > 0;
+    }
 
     /** The name in JSON and CSV. */
     public String label() {

@@ -129,21 +129,6 @@ final class Book {
         }
     }
 
-    /** Charges a capture back or returns a payout. Returns null unless it has succeeded and isn't reversed yet. */
-    @Nullable
-    Operation reverse(Operation original, OperationType type, long amount, long nowUs) {
-        synchronized (lock(original)) {
-            if (original.status() != OperationStatus.SUCCEEDED || original.has(Mark.REVERSED)) {
-                return null;
-            }
-            original.mark(Mark.REVERSED);
-        }
-        var order = new Order(type, amount, "", "", "", original.labels());
-        Operation reversal = create(new Draft(order, order.labels().encode(), original, true, nowUs), false, false);
-        endFirstCall(reversal, false, nowUs);
-        return reversal;
-    }
-
     void endFirstCall(Operation operation, boolean failed, long nowUs) {
         synchronized (lock(operation)) {
             operation.mark(Mark.ANSWERED);
@@ -228,7 +213,7 @@ final class Book {
         return operation.parent() == 0 ? operation : root(log.get(operation.parent()));
     }
 
-    private Object lock(Operation operation) {
+    Object lock(Operation operation) {
         return familyLocks[Math.floorMod(HashCommon.mix(root(operation).handle()), familyLocks.length)];
     }
 

@@ -1,6 +1,5 @@
 package pay.tessaly.gateway.rules;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,24 +18,19 @@ import tools.jackson.databind.node.ObjectNode;
 /** The calls under {@code /sim/}. The weather never touches them. */
 final class ControlApi {
     private static final Headers BINARY = Headers.of("content-type", "application/octet-stream");
-    private static final int REVERSALS_MAX = 10_000;
-    private static final int DRAWS_PER_REVERSAL_MAX = 1000;
 
     private final Lane lane;
     private final SimulatedGateway gateway;
-    private final Callbacks callbacks;
+    private final LateFacts lateFacts;
 
     record KeyCheck(@Nullable Boolean enabled) {}
 
     record Breaks(@Nullable List<FeedBreak.Kind> kinds) {}
 
-    /** Names one operation, or asks for a count of random ones. */
-    record Reversal(@Nullable String operation, @Nullable Long amount, int count) {}
-
     ControlApi(Lane lane, Callbacks callbacks) {
         this.lane = lane;
         this.gateway = lane.gateway();
-        this.callbacks = callbacks;
+        this.lateFacts = new LateFacts(lane, callbacks);
     }
 
     Response answer(Request request) {
@@ -61,8 +55,13 @@ final class ControlApi {
             case "GET /sim/operations" -> dump(Query.of(request));
             case "GET /sim/breaks" -> json(gateway.book.feed.plant(List.of()));
             case "POST /sim/breaks" -> plant(body(request, Breaks.class));
-            case "POST /sim/chargebacks" -> reverse(request, OperationType.CAPTURE, OperationType.CHARGEBACK);
-            case "POST /sim/payout-returns" -> reverse(request, OperationType.PAYOUT, OperationType.PAYOUT_RETURN);
+            case "POST /sim/chargebacks" -> lateFacts.chargeBack(request);
+            case "POST /sim/chargeback-reversals" -> lateFacts.winDispute(request);
+            case "POST /sim/failures" -> lateFacts.failLate(request);
+            case "POST /sim/fees" -> lateFacts.addRow(request, OperationType.FEE);
+            case "POST /sim/bank-transfers" -> lateFacts.addRow(request, OperationType.BANK_TRANSFER);
+            case "POST /sim/unknown-rows" -> lateFacts.addRow(request, OperationType.RESERVE_HOLD);
+            case "POST /sim/payout-returns" -> lateFacts.returnPayout(request);
             default -> throw Refusal.notFound("there is no such call");
         };
     }
@@ -107,45 +106,7 @@ final class ControlApi {
         return json(gateway.book.feed.plant(breaks.kinds));
     }
 
-    private Response reverse(Request request, OperationType originalType, OperationType type) {
-        Reversal wanted = body(request, Reversal.class);
-        Book book = gateway.book;
-        List<Operation> made = new ArrayList<>();
-        if (wanted.operation != null) {
-            Operation original = book.require(wanted.operation, originalType);
-            long amount = Objects.requireNonNullElse(wanted.amount, original.amount());
-            if (amount < (type == OperationType.CHARGEBACK ? 1 : original.amount()) || amount > original.amount()) {
-                throw Refusal.badRequest("amount must be the operation's, or for a chargeback a part of it");
-            }
-            Operation reversal = book.reverse(original, type, amount, lane.nowUs());
-            if (reversal == null) {
-                throw new Refusal(409, "not_reversible", "the operation hasn't succeeded, or is reversed already");
-            }
-            made.add(reversal);
-        } else if (wanted.count < 1 || wanted.count > REVERSALS_MAX) {
-            throw Refusal.badRequest("give an operation's id, or a count from 1 to " + REVERSALS_MAX);
-        } else {
-            reverseAtRandom(originalType, type, wanted.count, made);
-        }
-        made.forEach(reversal -> callbacks.announce(reversal, reversal.labels().reference(), false));
-        return new OperationJson(book).list(made);
-    }
-
-    private void reverseAtRandom(OperationType originalType, OperationType type, int count, List<Operation> made) {
-        Book book = gateway.book;
-        long rows = book.feed.size();
-        for (int draws = 0; made.size() < count && draws < count * DRAWS_PER_REVERSAL_MAX; draws++) {
-            Operation original = book.feed.operationAt(lane.dice().below(rows));
-            if (original != null && original.isReal() && original.type() == originalType) {
-                Operation reversal = book.reverse(original, type, original.amount(), lane.nowUs());
-                if (reversal != null) {
-                    made.add(reversal);
-                }
-            }
-        }
-    }
-
-    private static <T> T body(Request request, Class<T> type) {
+    static <T> T body(Request request, Class<T> type) {
         T body = ControlJson.MAPPER.readValue(request.body(), type);
         if (body == null) {
             throw Refusal.badRequest("the body must be a JSON object");

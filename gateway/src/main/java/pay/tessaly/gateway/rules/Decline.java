@@ -11,7 +11,9 @@ enum Decline {
     EXCEEDS_AUTHORIZATION,
     TOO_MANY_CAPTURES,
     CAPTURE_NOT_SUCCEEDED,
-    EXCEEDS_CAPTURE;
+    EXCEEDS_CAPTURE,
+    /** It had succeeded, and failed later. */
+    ACCOUNT_CLOSED;
 
     OperationStatus outcome() {
         return this == NONE ? OperationStatus.SUCCEEDED : OperationStatus.DECLINED;

@@ -49,7 +49,7 @@ record Operation(int handle, ByteBuffer chunk, int at) {
         /** Its key answers 500. */
         FAILED,
         VOIDED,
-        /** Charged back, or returned. */
+        /** A capture that is charged back, a chargeback that is won, or a payout that is returned in full. */
         REVERSED
     }
 
@@ -143,6 +143,11 @@ record Operation(int handle, ByteBuffer chunk, int at) {
         workUntil(nowUs);
     }
 
+    void failLate() {
+        chunk.put(at + DECLINE, (byte) Decline.ACCOUNT_CLOSED.ordinal())
+                .put(at + STATUS, (byte) OperationStatus.DECLINED.ordinal());
+    }
+
     long workEndUs() {
         boolean ended = has(Mark.ANSWERED) && status() != OperationStatus.PENDING;
         return ended ? createdUs() + chunk.getInt(at + WORKED_FOR) : 0;
@@ -160,7 +165,7 @@ record Operation(int handle, ByteBuffer chunk, int at) {
         chunk.put(at + MARKS, (byte) (chunk.get(at + MARKS) | (1 << mark.ordinal())));
     }
 
-    /** What may still be captured of an authorization, or refunded of a capture. Pending operations count. */
+    /** What may still be captured of an authorization, refunded of a capture, or returned of a payout. Pending operations count. */
     long uncovered() {
         return amount() - chunk.getLong(at + COVERED);
     }

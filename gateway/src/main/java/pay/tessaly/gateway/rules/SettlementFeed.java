@@ -115,9 +115,9 @@ final class SettlementFeed {
         return rows;
     }
 
-    /** For a chargeback or a return, the feed may be a reader's only source, so no break could be noticed. */
+    /** For what the gateway starts by itself, the feed may be a reader's only source, so no break could be noticed. */
     private static boolean canBreak(Operation settled) {
-        return settled.type() != OperationType.CHARGEBACK && settled.type() != OperationType.PAYOUT_RETURN;
+        return !settled.type().isStartedByGateway();
     }
 
     /** A capture that never happened, under a reference that no caller used. */

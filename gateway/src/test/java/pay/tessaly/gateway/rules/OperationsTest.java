@@ -159,6 +159,45 @@ class OperationsTest {
     }
 
     @Test
+    void lateFactsReachTheFeedAndAFailureLeavesItsRow() {
+        String disputed = rig.capture(rig.authorize("a", 100, "tok").id(), 60).id();
+        String failing = rig.capture(rig.authorize("b", 100, "tok").id(), 70).id();
+        String payout = rig.payout().id();
+        for (String call : List.of(
+                "chargebacks {'operation': '" + disputed + "', 'amount': 20}",
+                "chargeback-reversals {'count': 2}",
+                "payout-returns {'operation': '" + payout + "', 'amount': 4}",
+                "payout-returns {'operation': '" + payout + "'}",
+                "failures {'operation': '" + failing + "'}",
+                "fees {'currency': 'USD', 'amount': 3}",
+                "bank-transfers {'currency': 'USD', 'amount': -30}",
+                "unknown-rows {'currency': 'USD', 'amount': 8}")) {
+            String[] parts = call.split(" ", 2);
+            assertThat(rig.send("POST", "/sim/" + parts[0], "", parts[1]).status())
+                    .as(call)
+                    .isEqualTo(200);
+        }
+
+        assertThat(rig.feed())
+                .extracting(row -> row.split(",")[2] + ' ' + row.split(",")[6])
+                .containsExactly(
+                        "capture 60",
+                        "capture 70",
+                        "payout 9",
+                        "chargeback 20",
+                        "chargeback_reversal 20",
+                        "payout_return 4",
+                        "payout_return 5",
+                        "fee 3",
+                        "bank_transfer -30",
+                        "reserve_hold 8");
+        assertThat(rig.feed().get(4)).contains(disputed);
+        assertThat(rig.get("/v1/operations/" + failing).json().path("status").asString())
+                .isEqualTo("declined");
+        assertThat(rig.callbacks).hasSize(5);
+    }
+
+    @Test
     void breaksChangeOnlyRowsThatNobodyHasRead() {
         rig.payout();
         List<String> read = rig.feed();

@@ -85,7 +85,7 @@ final class GatewayFacts {
                 voidedUs[checkout] = Math.min(voidedUs[checkout], operation.decidedUs());
                 yield true;
             }
-            case PAYOUT, CHARGEBACK, PAYOUT_RETURN -> false;
+            case PAYOUT, CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, BANK_TRANSFER, RESERVE_HOLD -> false;
         };
         if (!fits) {
             history.checkouts().broken(Promise.ONCE, checkout, "didn't ask for " + operation);

@@ -3,7 +3,6 @@ package pay.tessaly.simulation.check;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import pay.tessaly.gateway.OperationRecord;
 import pay.tessaly.gateway.OperationType;
@@ -15,7 +14,6 @@ import pay.tessaly.simulation.world.Violation;
 
 /** Promise 2: the gateway did exactly what each final status says, once, and before a client saw that status. */
 public final class MoneyMovesOnce {
-    private static final Set<OperationType> LATE_FACTS = Set.of(OperationType.CHARGEBACK, OperationType.PAYOUT_RETURN);
 
     private MoneyMovesOnce() {}
 
@@ -23,7 +21,7 @@ public final class MoneyMovesOnce {
         Map<String, List<OperationRecord>> successes = evidence.successesByOwner();
         for (Resource resource : evidence.resources()) {
             List<OperationRecord> done = successes.getOrDefault(resource.wish().id(), List.of()).stream()
-                    .filter(operation -> !LATE_FACTS.contains(operation.type()))
+                    .filter(operation -> !operation.type().isStartedByGateway())
                     .toList();
             List<String> found = done.stream()
                     .map(operation ->

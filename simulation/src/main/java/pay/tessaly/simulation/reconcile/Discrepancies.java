@@ -225,8 +225,8 @@ public final class Discrepancies implements Scenario {
 
     private static long net(OperationRecord operation) {
         return switch (operation.type()) {
-            case CAPTURE, PAYOUT_RETURN -> operation.amount();
-            case REFUND, PAYOUT, CHARGEBACK -> -operation.amount();
+            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> operation.amount();
+            case REFUND, PAYOUT, CHARGEBACK, FEE -> -operation.amount();
             case AUTHORIZATION, VOID -> 0;
         };
     }
