@@ -9,7 +9,7 @@ import java.util.Map;
  * @param throttled those answered 429
  * @param answers by kind of call (an operation's type, {@code read}, {@code search}, {@code settlements}), then by
  *     status, where {@code none} means no answer
- * @param unsettled operations still pending, and calls held up or running
+ * @param unsettled operations still pending, and writes held up or running. Reads never stop, and move no money
  * @param callbacks callbacks posted
  */
 public record GatewayStats(

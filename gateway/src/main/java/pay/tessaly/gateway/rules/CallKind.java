@@ -43,6 +43,10 @@ enum CallKind {
         };
     }
 
+    boolean canMoveMoney() {
+        return creates != null;
+    }
+
     @Nullable
     OperationType creates() {
         return creates;

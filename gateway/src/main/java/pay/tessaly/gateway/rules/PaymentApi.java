@@ -52,7 +52,9 @@ final class PaymentApi implements Handler {
             drop(kind, request);
             return;
         }
-        counters.begun.increment();
+        if (kind.canMoveMoney()) {
+            counters.begun.increment();
+        }
         if (fault == Fault.LATE) {
             lane.surroundings()
                     .schedule(lane.dice().lateUs(weather), () -> run(kind, request, weather, fault, respond));
@@ -70,7 +72,9 @@ final class PaymentApi implements Handler {
         }
         lane.surroundings().schedule(latencyUs, () -> {
             Response response = work.finish();
-            counters.ended.increment();
+            if (kind.canMoveMoney()) {
+                counters.ended.increment();
+            }
             if (response == null || fault == Fault.DROP_RESPONSE) {
                 counters.answered(kind, Counters.NO_ANSWER);
             } else {

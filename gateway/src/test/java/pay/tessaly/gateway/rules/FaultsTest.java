@@ -44,6 +44,15 @@ class FaultsTest {
     }
 
     @Test
+    void aReadOfTheFeedIsNotUnsettled() {
+        rig.weather("{'latency_ms': {'p50': 1500}}");
+        rig.get("/v1/settlements");
+        assertThat(rig.gateway.stats().unsettled()).isZero();
+        rig.payout();
+        assertThat(rig.gateway.stats().unsettled()).isOne();
+    }
+
+    @Test
     void aLateCaptureMeetsAVoidThatWasSentAfterIt() {
         String authorization = rig.authorize("a", 100, "tok").id();
         rig.weather("{'late': 1, 'late_ms': [1000, 2000]}");

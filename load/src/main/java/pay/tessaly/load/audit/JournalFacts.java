@@ -31,6 +31,7 @@ final class JournalFacts {
     private final Counts ofLegs;
     private final Counts ofTransfers;
     private final AtomicLongArray lastPostedUs;
+    private final long[] transferPostedUs;
     private final Transfer.@Nullable Returned[] returned;
     private final LongAdder strangers = new LongAdder();
     private boolean isWhole = true;
@@ -62,6 +63,7 @@ final class JournalFacts {
         ofLegs = new Counts(plan.legs());
         ofTransfers = new Counts(history.transferCount());
         lastPostedUs = new AtomicLongArray(plan.checkouts());
+        transferPostedUs = new long[history.transferCount()];
         returned = new Transfer.Returned[history.transferCount()];
     }
 
@@ -125,6 +127,7 @@ final class JournalFacts {
             return unexpected(entry);
         }
         ofTransfers.add(number, kind);
+        transferPostedUs[number] = Math.max(transferPostedUs[number], entry.postedUs());
         if (kind == EntryKind.REFUND_RESERVED) {
             returned[number] = new Transfer.Returned(debited(entry, Accounts.FEES), debited(entry, Accounts.TAX));
         }
@@ -193,6 +196,11 @@ final class JournalFacts {
     /** When the checkout's last entry was posted, or 0. */
     long lastPostedUs(int checkout) {
         return lastPostedUs.get(checkout);
+    }
+
+    /** When the payout's or refund's last entry was posted, or 0. */
+    long transferPostedUs(int number) {
+        return transferPostedUs[number];
     }
 
     /** The fee and tax in a refund's {@code refund_reserved}. */

@@ -202,7 +202,7 @@ final class Merchants {
         witness.submit(number, (response, isLast) -> {
             if (isLast) {
                 ending.ended(number, response);
-                witness.follow(number, () -> {});
+                witness.followSubmitted(number);
             }
         });
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.load.traffic;
 
+import pay.tessaly.load.history.Status;
+import static pay.tessaly.load.history.RunClock.NEVER;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
@@ -12,6 +14,7 @@ final class Witness {
     private static final int WAIT_S = 5;
 
     private static final long REREAD_MS = 200;
+    private static final long REREAD_IN_DOUBT_MS = 1000;
 
     /** Told of every attempt at a submit. */
     interface SubmitListener {
@@ -95,6 +98,19 @@ final class Witness {
         return sightings.firstSeenUs(number) <= stage.nowUs()
                 && !sightings.status(number).isFinal()
                 && stage.nowUs() <= stage.workload().pass().dueUs(sightings.firstSeenUs(number));
+    }
+
+    /**
+     * Follows a resource whose submits are over. If they ended in doubt, a 404 proves nothing, since a frozen node may
+     * still hold a copy. So it is looked for as long as arrivals last, and the final sweep takes over from there.
+     */
+    void followSubmitted(int number) {
+        boolean inDoubt = sightings.status(number) == Status.UNSEEN && sightings.firstUnrefusedUs(number) != NEVER;
+        if (inDoubt && stage.nowUs() < stage.workload().durationUs()) {
+            read(number, client.anyNode(), 0, _ -> client.later(REREAD_IN_DOUBT_MS, () -> followSubmitted(number)));
+        } else {
+            follow(number, () -> {});
+        }
     }
 
     /** Waits at the nodes until the resource is final or overdue. */

@@ -87,6 +87,29 @@ class AuditTest {
     }
 
     @Test
+    void aPayoutThatOnlyTheSweepSawIsTimedByItsRecords() throws Exception {
+        sale.transferSeenUs = 200 * SECOND_US;
+        sale.payOut(FIRST_LEG, 10);
+        assertBroken();
+    }
+
+    @Test
+    void aPayoutThatFinishedLate() throws Exception {
+        sale.transferSeenUs = 200 * SECOND_US;
+        sale.transferFinishedUs = 100 * SECOND_US;
+        sale.payOut(FIRST_LEG, 10);
+        assertBroken(Promise.IN_TIME);
+    }
+
+    @Test
+    void aPayoutThatClaimsToHaveFinishedBeforeItsLateEntry() throws Exception {
+        sale.transferSeenUs = 200 * SECOND_US;
+        sale.payoutPaidPostedUs = 100 * SECOND_US;
+        sale.payOut(FIRST_LEG, 10);
+        assertBroken(Promise.IN_TIME);
+    }
+
+    @Test
     void doubleCapture() throws Exception {
         sale.capture(COMPLETED, FIRST_LEG);
         assertBroken(Promise.ONCE, Promise.CLEARING);

@@ -40,6 +40,12 @@ final class Sale implements Ledger {
 
     boolean isJournalDown;
 
+    /** For the payouts and refunds that follow. */
+    long transferSeenUs = AFTERWARDS_US + SECOND_US;
+
+    long transferFinishedUs = AFTERWARDS_US;
+    long payoutPaidPostedUs = AFTERWARDS_US;
+
     Outcomes audit() throws IOException, InterruptedException {
         return Audit.run(history, List.of(operations::forEach), this, 1000);
     }
@@ -157,7 +163,7 @@ final class Sale implements Ledger {
         int number = history.add(transfer);
         Sightings.Question submit = history.transfers().ask(number, AFTERWARDS_US);
         history.transfers().maySave(submit);
-        history.transfers().shown(submit, new Answer(status, 1, reason, NEVER, NEVER), AFTERWARDS_US + SECOND_US);
+        history.transfers().shown(submit, new Answer(status, 1, reason, AFTERWARDS_US, transferFinishedUs), transferSeenUs);
         return plan.ids().of(number);
     }
 
@@ -200,7 +206,7 @@ final class Sale implements Ledger {
                 id + "p",
                 "payout_paid",
                 "USD",
-                AFTERWARDS_US,
+                payoutPaidPostedUs,
                 seller(leg),
                 "",
                 id,

@@ -109,6 +109,28 @@ class TrafficTest {
     }
 
     @Test
+    void aRefundWhoseSubmitEndedInDoubtIsLookedForUntilItShows() throws InterruptedException {
+        Map<String, String> refunds = new ConcurrentHashMap<>();
+        Map<String, Integer> reads = new ConcurrentHashMap<>();
+        Played played = play("\"duration_s\": 9, \"client\": {\"refunds_per_checkout\": 0.2}", request -> {
+            if (!id(request).contains("/refunds/")) {
+                return lenient(request);
+            }
+            if (request.method().equals("PUT")) {
+                refunds.putIfAbsent(id(request), new String(request.body(), UTF_8).substring(1));
+                return empty(countSubmit(request) == 1 ? 504 : 503);
+            }
+            String shown = "{\"status\":\"succeeded\",\"version\":2," + refunds.get(id(request));
+            return reads.merge(id(request), 1, Integer::sum) == 1
+                    ? empty(404)
+                    : new Response(200, Headers.JSON, shown.getBytes(UTF_8));
+        });
+        assertThat(IntStream.range(0, played.history().transferCount()))
+                .as("seen before the final sweep")
+                .anyMatch(refund -> played.history().transfers().seenFinalUs(refund) < 9_000_000);
+    }
+
+    @Test
     void everyLostCheckoutIsNoticed() throws InterruptedException {
         Played played =
                 play("\"duration_s\": 0.5", request -> request.method().equals("PUT") ? lenient(request) : empty(404));
