@@ -37,7 +37,7 @@ public final class LoadRun {
     private static final double REQUESTS_PER_S_A_LANE = 15_000;
 
     /** The heap that the plan, the history and the audit need, with room for the collector. */
-    private static final int BYTES_A_CHECKOUT = 200;
+    private static final int BYTES_A_CHECKOUT = 220;
 
     private static final int BYTES_A_LEG = 50;
 

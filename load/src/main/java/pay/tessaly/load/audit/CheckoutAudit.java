@@ -8,11 +8,13 @@ import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.history.Reason;
 import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Status;
+import pay.tessaly.load.plan.Capture;
 import pay.tessaly.load.plan.Ids;
 import pay.tessaly.load.plan.Plan;
 
 /** Compares what clients were told of a checkout with what the gateway did and what the ledger holds. */
 final class CheckoutAudit {
+    private final History history;
     private final Plan plan;
     private final Sightings seen;
     private final GatewayFacts gateway;
@@ -21,6 +23,7 @@ final class CheckoutAudit {
     private final long skewUs;
 
     CheckoutAudit(History history, GatewayFacts gateway, JournalFacts journal, long skewUs) {
+        this.history = history;
         this.gateway = gateway;
         this.journal = journal;
         this.skewUs = skewUs;
@@ -34,6 +37,14 @@ final class CheckoutAudit {
         Status status = seen.status(checkout);
         if (gateway.authorizations.count(checkout) > 1) {
             seen.broken(Promise.ONCE, checkout, "was authorized " + gateway.authorizations.count(checkout) + " times");
+        }
+        if (plan.isManual(checkout) && gateway.firstCaptureUs(checkout) != NEVER) {
+            require(
+                    plan.capture(checkout) == Capture.SHIPPED
+                            && history.releases().sentUs(checkout) <= gateway.firstCaptureUs(checkout) + skewUs,
+                    Promise.ONCE,
+                    checkout,
+                    "was captured before its client asked");
         }
         boolean hasEntries = false;
         boolean allCaptured = true;
@@ -55,7 +66,25 @@ final class CheckoutAudit {
                 lastStepUs = Math.max(lastStepUs, voidedUs == NEVER ? 0 : voidedUs);
             }
         }
-        return lifetimes.check(checkout, hasEntries, lastStepUs);
+        long startedUs = history.startedUs(checkout, seen.acceptedUs(checkout));
+        if (status == Status.AUTHORIZED && startedUs == NEVER) {
+            checkOpenHold(checkout);
+        }
+        return lifetimes.check(checkout, hasEntries, startedUs, lastStepUs);
+    }
+
+    private void checkOpenHold(int checkout) {
+        require(
+                gateway.authorizations.count(checkout) > 0 && gateway.voidedUs(checkout) == NEVER,
+                Promise.MEANING,
+                checkout,
+                "is an open hold, but the gateway holds no funds for it");
+        require(
+                gateway.checkouts.lastMoneyUs(checkout)
+                        <= plan.workload().pass().dueUs(seen.acceptedUs(checkout)),
+                Promise.IN_TIME,
+                checkout,
+                "was authorized after it was due");
     }
 
     /** Returns whether the leg has any entry. */
@@ -90,7 +119,12 @@ final class CheckoutAudit {
 
     private void checkReason(int checkout) {
         Reason reason = seen.reason(checkout);
-        boolean isTrue = reason == Reason.TIMED_OUT
+        Capture capture = plan.capture(checkout);
+        boolean released = capture != Capture.AUTOMATIC && history.releases().sentUs(checkout) != NEVER;
+        // No run lasts as long as a hold, so only its capture can start a timeout.
+        boolean mayTimeOut = capture == Capture.AUTOMATIC || (capture == Capture.SHIPPED && released);
+        boolean isTrue = (reason == Reason.TIMED_OUT && mayTimeOut)
+                || (reason == Reason.CANCELED && capture == Capture.CANCELED && released)
                 || (reason == Reason.CAPTURE_DECLINED && gateway.checkouts.has(checkout, Mark.CAPTURE_DECLINED))
                 || (reason == Reason.AUTHORIZATION_DECLINED
                         && gateway.checkouts.has(checkout, Mark.AUTHORIZATION_DECLINED)

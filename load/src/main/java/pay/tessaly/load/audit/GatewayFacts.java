@@ -29,6 +29,7 @@ final class GatewayFacts {
     private final History history;
     private final Plan plan;
     private final long[] voidedUs;
+    private final long[] firstCaptureUs;
     private final Map<Integer, List<Span>> followedSpans = new ConcurrentHashMap<>();
     private final LongAdder operations = new LongAdder();
     private final LongAdder strangers = new LongAdder();
@@ -43,6 +44,8 @@ final class GatewayFacts {
         reversals = new Movements(plan.legs());
         transferred = new Movements(history.transferCount());
         voidedUs = Sightings.never(plan.checkouts());
+        firstCaptureUs =
+                Sightings.never(plan.workload().client().manualCapture().share() > 0 ? plan.checkouts() : 0);
     }
 
     void add(GatewayOperation operation) {
@@ -66,6 +69,9 @@ final class GatewayFacts {
 
     private void addToCheckout(int checkout, GatewayOperation operation) {
         checkouts.add(checkout, operation);
+        if (operation.type() == OperationType.CAPTURE && plan.isManual(checkout)) {
+            firstCaptureUs[checkout] = Math.min(firstCaptureUs[checkout], operation.createdUs());
+        }
         if (history.isFollowed(checkout)) {
             followedSpans
                     .computeIfAbsent(checkout, _ -> new ArrayList<>())
@@ -127,6 +133,11 @@ final class GatewayFacts {
     /** When the checkout's first void succeeded. */
     long voidedUs(int checkout) {
         return voidedUs[checkout];
+    }
+
+    /** When a manual checkout's first capture reached the gateway. */
+    long firstCaptureUs(int checkout) {
+        return firstCaptureUs[checkout];
     }
 
     /** How long the gateway was working on at least one operation of a followed checkout. */

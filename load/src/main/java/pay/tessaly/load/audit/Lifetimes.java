@@ -15,10 +15,11 @@ record Lifetimes(Sightings seen, GatewayTrail trail, Pass pass, long skewUs) {
     private static final long CREATED_AT_SLACK_US = 500_000;
 
     /**
+     * @param startedUs from when its time to finish runs, or {@code NEVER} for a hold that may stay open
      * @param lastStepUs the latest time at which other records show the resource still under way
      * @return when it became final, or {@code NEVER}
      */
-    long check(int number, boolean hasEntries, long lastStepUs) {
+    long check(int number, boolean hasEntries, long startedUs, long lastStepUs) {
         Status status = seen.status(number);
         boolean leftTraces = hasEntries || trail.firstUs(number) != NEVER;
         long allowedUs = seen.firstUnrefusedUs(number);
@@ -42,7 +43,10 @@ record Lifetimes(Sightings seen, GatewayTrail trail, Pass pass, long skewUs) {
             seen.broken(Promise.DURABLE, number, "reached the gateway or the journal, but no node has it");
             return NEVER;
         }
-        long dueUs = pass.dueUs(seen.acceptedUs(number));
+        if (startedUs == NEVER) {
+            return NEVER;
+        }
+        long dueUs = pass.dueUs(startedUs);
         if (!status.isFinal()) {
             seen.broken(Promise.IN_TIME, number, "was due at " + show(dueUs) + " and is still " + status);
             return NEVER;

@@ -4,11 +4,13 @@ import static pay.tessaly.load.history.RunClock.NEVER;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import pay.tessaly.load.audit.GatewayTrail.Mark;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.Latencies;
+import pay.tessaly.load.history.Reason;
 import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Status;
 import pay.tessaly.load.workload.Pass.Window;
@@ -69,14 +71,16 @@ public final class Outcomes {
 
     public double unforcedCompensationShare() {
         return (double) count(checkout -> seen.status(checkout) == Status.COMPENSATED
+                        && seen.reason(checkout) != Reason.CANCELED
                         && !gateway.checkouts.has(checkout, Mark.ISSUER_DECLINED))
                 / count(checkout -> seen.status(checkout) != Status.UNSEEN);
     }
 
-    /** The time that the cluster added to followed checkouts, leaving out those hit by a gateway fault or open when a node fault began. */
+    /** The time that the cluster added to followed automatic checkouts, leaving out those hit by a gateway fault or open when a node fault began. */
     public Latencies overhead(Window window, List<Long> faultStartsUs) {
         Latencies overhead = new Latencies();
         followed()
+                .filter(checkout -> !history.plan().isManual(checkout))
                 .filter(checkout -> isScheduledIn(window, checkout) && !gateway.checkouts.has(checkout, Mark.FAULTED))
                 .forEach(checkout -> {
                     long fromUs = history.plan().scheduledUs(checkout);
@@ -106,7 +110,7 @@ public final class Outcomes {
     public double healToLastFinalS(long healUs) {
         return seconds(LongStream.concat(
                 IntStream.range(0, checkoutFinalUs.length)
-                        .filter(number -> seen.acceptedUs(number) <= healUs)
+                        .filter(number -> startedUs(number) <= healUs)
                         .mapToLong(number -> checkoutFinalUs[number] - healUs),
                 IntStream.range(0, transferFinalUs.length)
                         .filter(number -> history.transfers().acceptedUs(number) <= healUs)
@@ -116,13 +120,18 @@ public final class Outcomes {
     /** The longest that anything took to be final after the heal or its acceptance, whichever was later. */
     public double slowestFinalS(long healUs) {
         return seconds(LongStream.concat(
-                delays(seen, checkoutFinalUs, healUs), delays(history.transfers(), transferFinalUs, healUs)));
+                delays(this::startedUs, checkoutFinalUs, healUs),
+                delays(history.transfers()::acceptedUs, transferFinalUs, healUs)));
     }
 
-    private static LongStream delays(Sightings seen, long[] finalUs, long healUs) {
+    private long startedUs(int checkout) {
+        return history.startedUs(checkout, seen.acceptedUs(checkout));
+    }
+
+    private static LongStream delays(IntToLongFunction startedUs, long[] finalUs, long healUs) {
         return IntStream.range(0, finalUs.length)
-                .filter(number -> seen.status(number) != Status.UNSEEN)
-                .mapToLong(number -> finalUs[number] - Math.max(healUs, seen.acceptedUs(number)));
+                .filter(number -> startedUs.applyAsLong(number) != NEVER)
+                .mapToLong(number -> finalUs[number] - Math.max(healUs, startedUs.applyAsLong(number)));
     }
 
     private static double seconds(LongStream delaysUs) {

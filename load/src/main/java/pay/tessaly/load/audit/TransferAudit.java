@@ -58,7 +58,8 @@ final class TransferAudit {
         if (history.transfer(number) instanceof Transfer.Refund refund) {
             checkReturned(number, refund);
         }
-        return lifetimes.check(number, reserved + paid + failed > 0, journal.transferPostedUs(number));
+        return lifetimes.check(
+                number, reserved + paid + failed > 0, seen.acceptedUs(number), journal.transferPostedUs(number));
     }
 
     private void checkReturned(int number, Transfer.Refund refund) {

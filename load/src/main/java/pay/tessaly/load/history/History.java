@@ -24,6 +24,7 @@ public final class History {
     private final double followedShare;
     private final Sightings checkouts;
     private final boolean[] accepted;
+    private final Releases releases;
     private final Sightings transfers;
     private final @Nullable Transfer[] requests;
     private final Transfer.@Nullable Returned[] returned;
@@ -40,6 +41,7 @@ public final class History {
         checkouts = new Sightings(
                 plan.checkouts(), findings, number -> "checkout " + plan.ids().of(number));
         accepted = new boolean[plan.checkouts()];
+        releases = new Releases(client.manualCapture().share() > 0 ? plan.checkouts() : 0);
         int capacity = (int) (2 * (client.payoutsPerCheckout() + client.refundsPerCheckout()) * plan.checkouts())
                 + SPARE_TRANSFER_GROUPS * client.concurrentPayoutsSameSeller();
         requests = new Transfer[capacity];
@@ -78,6 +80,24 @@ public final class History {
 
     public boolean isAccepted(int checkout) {
         return accepted[checkout];
+    }
+
+    public Releases releases() {
+        return releases;
+    }
+
+    /**
+     * From when a checkout's time to finish runs: {@code acceptedUs}, or for a hold its capture or cancel. It is
+     * {@link RunClock#NEVER} for a hold that is authorized and had neither.
+     */
+    public long startedUs(int checkout, long acceptedUs) {
+        if (!plan.isManual(checkout)) {
+            return acceptedUs;
+        }
+        long releasedUs = releases.releasedUs(checkout);
+        return releasedUs == RunClock.NEVER && checkouts.status(checkout) != Status.AUTHORIZED
+                ? acceptedUs
+                : Math.max(acceptedUs, releasedUs);
     }
 
     public Sightings transfers() {

@@ -1,32 +1,39 @@
 package pay.tessaly.load.plan;
 
-/** Ids of a run: seven characters for the run, two for the part, then the number, all in base 36. */
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Ids of a run, in base 32: the part and the number, scrambled reversibly, then seven characters for the run. They sort
+ * at random, as UUIDs do. Ids that count up would let an index skip most of its tables, and flatter the cluster.
+ */
 public final class Ids {
     /** From {@link #number}: the id belongs to another part of this run. */
     public static final int OTHER_PART = -1;
     /** From {@link #number}: the id is not of this run. */
     public static final int OTHER_RUN = -2;
-    /** From {@link #number}: the id begins like this run's, but no part could have made it. */
+    /** From {@link #number}: the id ends like this run's, but no part could have made it. */
     public static final int MALFORMED = -3;
 
-    private static final int RADIX = 36;
+    private static final int RADIX = 32;
+    private static final int SCRAMBLED_LENGTH = 13;
     private static final int RUN_LENGTH = 7;
-    private static final int PART_LENGTH = 2;
 
     private final String run;
-    private final String prefix;
+    private final long salt;
     private final Part part;
 
     /** All parts of a run give the same {@code runMs}, and no other run on the cluster does. */
     public Ids(long runMs, Part part) {
         this.part = part;
-        this.run = lastDigits(runMs, RUN_LENGTH);
-        this.prefix = run + lastDigits(part.index(), PART_LENGTH);
+        run = lastDigits(runMs, RUN_LENGTH);
+        salt = HashCommon.murmurHash3(runMs);
     }
 
     private static String lastDigits(long value, int length) {
-        String digits = "0".repeat(length) + Long.toString(value, RADIX);
-        return digits.substring(digits.length() - length);
+        String digits = Long.toUnsignedString(value, RADIX);
+        return digits.length() < length
+                ? "0".repeat(length - digits.length()) + digits
+                : digits.substring(digits.length() - length);
     }
 
     public static String seller(int seller) {
@@ -43,24 +50,25 @@ public final class Ids {
     }
 
     public String of(int number) {
-        return prefix + Integer.toString(number, RADIX);
+        return lastDigits(HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number)), SCRAMBLED_LENGTH)
+                + run;
     }
 
     /** The number in one of this part's ids, which is below {@code limit}; otherwise a negative constant. */
     public int number(String id, int limit) {
-        if (!id.startsWith(run)) {
+        if (!id.endsWith(run)) {
             return OTHER_RUN;
         }
-        if (id.length() <= prefix.length()) {
+        if (id.length() != SCRAMBLED_LENGTH + RUN_LENGTH) {
             return MALFORMED;
         }
         try {
-            if (!id.startsWith(prefix)) {
-                return Integer.parseUnsignedInt(id, RUN_LENGTH, prefix.length(), RADIX) < part.count()
-                        ? OTHER_PART
-                        : MALFORMED;
+            long plain = salt ^ HashCommon.invMix(Long.parseUnsignedLong(id, 0, SCRAMBLED_LENGTH, RADIX));
+            long partIndex = plain >>> Integer.SIZE;
+            if (partIndex != part.index()) {
+                return partIndex < part.count() ? OTHER_PART : MALFORMED;
             }
-            int number = Integer.parseInt(id, prefix.length(), id.length(), RADIX);
+            int number = (int) plain;
             return number >= 0 && number < limit ? number : MALFORMED;
         } catch (NumberFormatException e) {
             return MALFORMED;

@@ -34,7 +34,8 @@ public final class Plan {
         CART,
         SHOPPER,
         SAMPLE,
-        CLIENT
+        CLIENT,
+        CAPTURE
     }
 
     public Plan(Workload workload, double base, Part part, int lanes, long runMs) {
@@ -152,7 +153,27 @@ public final class Plan {
     }
 
     public boolean isInSample(int checkout, double share) {
-        return (hash(Draw.SAMPLE, checkout) >>> TOP_BITS_SHIFT) * 0x1.0p-53 < share;
+        return uniform(Draw.SAMPLE, checkout) < share;
+    }
+
+    private double uniform(Draw draw, int checkout) {
+        return (hash(draw, checkout) >>> TOP_BITS_SHIFT) * 0x1.0p-53;
+    }
+
+    public Capture capture(int checkout) {
+        Workload.ManualCapture manual = workload.client().manualCapture();
+        double draw = uniform(Draw.CAPTURE, checkout);
+        if (draw >= manual.share()) {
+            return Capture.AUTOMATIC;
+        }
+        if (draw < manual.share() * manual.leftOpen()) {
+            return Capture.LEFT_OPEN;
+        }
+        return draw < manual.share() * (manual.leftOpen() + manual.canceled()) ? Capture.CANCELED : Capture.SHIPPED;
+    }
+
+    public boolean isManual(int checkout) {
+        return capture(checkout) != Capture.AUTOMATIC;
     }
 
     public int shopper(int checkout) {

@@ -6,6 +6,7 @@ public enum Figure {
     ACCEPTED("accepted"),
     COMPLETED("completed"),
     COMPENSATED("compensated"),
+    LEFT_OPEN("holds left open"),
     PAYOUTS_AND_REFUNDS("payouts and refunds"),
     BALANCE_READS("balance reads"),
     JOURNAL_ENTRIES("journal entries read"),

@@ -105,6 +105,7 @@ public record Scoring(
         figures.put(Figure.ACCEPTED, (double) outcomes.accepted());
         figures.put(Figure.COMPLETED, (double) outcomes.endedAs(Status.COMPLETED));
         figures.put(Figure.COMPENSATED, (double) outcomes.endedAs(Status.COMPENSATED));
+        figures.put(Figure.LEFT_OPEN, (double) outcomes.endedAs(Status.AUTHORIZED));
         figures.put(Figure.PAYOUTS_AND_REFUNDS, (double) history.transferCount());
         figures.put(Figure.BALANCE_READS, (double) history.balanceReads().size());
         figures.put(Figure.JOURNAL_ENTRIES, (double) outcomes.entries());

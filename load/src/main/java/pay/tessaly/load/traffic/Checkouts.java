@@ -44,7 +44,8 @@ final class Checkouts implements Resources {
         text.setLength(0);
         text.append("{\"shopper\":\"u-").append(shopper);
         text.append("\",\"currency\":\"").append(plan.currency(checkout));
-        text.append("\",\"payment_method\":\"tok_u").append(shopper).append("\",\"legs\":[");
+        text.append("\",\"payment_method\":\"tok_u").append(shopper);
+        text.append(plan.isManual(checkout) ? "\",\"capture\":\"manual\",\"legs\":[" : "\",\"legs\":[");
         int first = plan.firstLeg(checkout);
         for (int leg = first; leg < plan.endLeg(checkout); leg++) {
             text.append(leg == first ? "{\"seller\":\"" : ",{\"seller\":\"").append(Ids.seller(plan.seller(leg)));
@@ -68,6 +69,11 @@ final class Checkouts implements Resources {
                 && plan.ids().number(shown.id(), plan.checkouts()) == checkout
                 && shown.currency().equals(plan.currency(checkout))
                 && shown.shopper().equals("u-" + plan.shopper(checkout));
+    }
+
+    @Override
+    public long startedUs(int checkout) {
+        return history.startedUs(checkout, sightings().firstSeenUs(checkout));
     }
 
     @Override

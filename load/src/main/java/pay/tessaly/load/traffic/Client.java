@@ -17,6 +17,10 @@ final class Client {
 
     /** A write, which may take several attempts. */
     interface Write {
+        default String method() {
+            return "PUT";
+        }
+
         String target();
 
         byte[] body();
@@ -88,8 +92,9 @@ final class Client {
         String target = write.target();
         write.sending();
         unfinished++;
-        connections.put(
+        connections.write(
                 node,
+                write.method(),
                 target,
                 write.body(),
                 response -> finish(() -> {

@@ -42,8 +42,8 @@ final class Connections {
         send(node, new Request("GET", target, nodes.headers(), NO_BODY), timeoutMs, then);
     }
 
-    void put(int node, String target, byte[] body, Consumer<Response> then) {
-        send(node, new Request("PUT", target, nodes.headers(), body), SILENCE_MS, then);
+    void write(int node, String method, String target, byte[] body, Consumer<Response> then) {
+        send(node, new Request(method, target, nodes.headers(), body), SILENCE_MS, then);
     }
 
     private void send(int node, Request request, long timeoutMs, Consumer<Response> then) {

@@ -13,6 +13,11 @@ interface Resources {
     /** Whether an answer describes the resource that was asked for, in a status that its kind can have. */
     boolean matches(int number, Shown shown);
 
+    /** From when its time to finish runs. */
+    default long startedUs(int number) {
+        return sightings().firstSeenUs(number);
+    }
+
     /** Called once, when the resource is first seen final. */
     void finished(int number, Shown shown, long nowUs);
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
+import pay.tessaly.load.plan.Capture;
 import pay.tessaly.load.workload.Workload;
 
 /** A lane's shoppers: they submit checkouts, send them twice, reuse their ids and read their status. */
@@ -27,13 +28,15 @@ final class Shoppers {
     private enum Errand {
         DUPLICATE,
         CONFLICT,
-        STATUS_READ
+        STATUS_READ,
+        RELEASE
     }
 
     private final Stage stage;
     private final Client client;
     private final Checkouts checkouts;
     private final Witness witness;
+    private final Shipments shipments;
     private final List<WindowMeter> meters;
     private final Workload.Client habits;
     private final SplittableRandom random;
@@ -47,6 +50,7 @@ final class Shoppers {
         this.checkouts = checkouts;
         this.witness = witness;
         this.meters = meters;
+        shipments = new Shipments(stage, client, checkouts, witness);
         habits = stage.workload().client();
         random = client.random();
     }
@@ -96,10 +100,14 @@ final class Shoppers {
     private void accepted(int checkout) {
         stage.progress().countAccepted();
         stage.history().accept(checkout);
-        if (stage.history().isFollowed(checkout)) {
+        long nowMs = stage.nowUs() / 1000;
+        Capture capture = stage.plan().capture(checkout);
+        if (capture == Capture.SHIPPED || capture == Capture.CANCELED) {
+            long afterMs = (long) (random.nextDouble() * habits.manualCapture().withinS() * 1000);
+            plan(Errand.RELEASE, checkout, nowMs + afterMs);
+        } else if (capture == Capture.AUTOMATIC && stage.history().isFollowed(checkout)) {
             witness.follow(checkout, () -> {});
         }
-        long nowMs = stage.nowUs() / 1000;
         long submitMs = stage.plan().scheduledUs(checkout) / 1000;
         for (int reads = times(random, habits.statusReadsPerCheckout()); reads > 0; reads--) {
             plan(Errand.STATUS_READ, checkout, Math.max(nowMs + 1, submitMs + random.nextInt(MAX_READ_DELAY_MS)));
@@ -129,6 +137,7 @@ final class Shoppers {
         switch (ERRANDS[(int) (packed >>> ERRAND_SHIFT) & 3]) {
             case DUPLICATE -> witness.submit(checkout, (_, _) -> {});
             case CONFLICT -> client.write(new Conflict(checkout));
+            case RELEASE -> shipments.release(checkout);
             case STATUS_READ -> readStatus(checkout, (packed >>> DUE_SHIFT) * 1000);
         }
         return true;

@@ -1,12 +1,13 @@
 package pay.tessaly.load.traffic;
 
-import pay.tessaly.load.history.Status;
 import static pay.tessaly.load.history.RunClock.NEVER;
+
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Sightings.Question;
+import pay.tessaly.load.history.Status;
 
 /** Submits and reads one kind of resource, and puts every answer into the history. */
 final class Witness {
@@ -93,11 +94,12 @@ final class Witness {
         });
     }
 
-    /** Whether it has been seen, isn't final yet, and still has time to be. */
+    /** Whether it is under way, isn't final yet, and still has time to be. */
     boolean isAwaited(int number) {
-        return sightings.firstSeenUs(number) <= stage.nowUs()
+        long startedUs = resources.startedUs(number);
+        return startedUs <= stage.nowUs()
                 && !sightings.status(number).isFinal()
-                && stage.nowUs() <= stage.workload().pass().dueUs(sightings.firstSeenUs(number));
+                && stage.nowUs() <= stage.workload().pass().dueUs(startedUs);
     }
 
     /**
@@ -130,7 +132,7 @@ final class Witness {
         });
     }
 
-    private void record(Question question, Response response, boolean isWrite) {
+    void record(Question question, Response response, boolean isWrite) {
         int number = question.number();
         long nowUs = stage.nowUs();
         Shown shown;

@@ -46,7 +46,15 @@ public record Workload(
             double balanceReadsPerCheckout,
             double payoutsPerCheckout,
             int concurrentPayoutsSameSeller,
-            double refundsPerCheckout) {}
+            double refundsPerCheckout,
+            ManualCapture manualCapture) {}
+
+    /**
+     * @param share of all checkouts
+     * @param withinS a hold is captured or canceled at a uniform time up to this long after it is accepted
+     * @param canceled the share of holds that are canceled, as {@code leftOpen} is of those that get neither call
+     */
+    public record ManualCapture(double share, double withinS, double canceled, double leftOpen) {}
 
     /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
     public static Workload read(Path file) {

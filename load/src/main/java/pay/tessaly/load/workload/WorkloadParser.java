@@ -151,7 +151,19 @@ final class WorkloadParser {
                 client.optional("balance_reads_per_checkout", 0, MAX_MULTIPLE).orElse(0),
                 client.optional("payouts_per_checkout", 0, MAX_MULTIPLE).orElse(0),
                 client.has(group) ? (int) Math.max(1, client.whole(group, 0, 1000)) : 1,
-                client.optional("refunds_per_checkout", 0, MAX_MULTIPLE).orElse(0));
+                client.optional("refunds_per_checkout", 0, MAX_MULTIPLE).orElse(0),
+                manualCapture(client.object("manual_capture")));
+    }
+
+    private static Workload.ManualCapture manualCapture(Fields manual) {
+        if (manual.share("canceled") + manual.share("left_open") > 1) {
+            throw manual.invalid("canceled and left_open must not sum to more than 1");
+        }
+        return new Workload.ManualCapture(
+                manual.share("share"),
+                manual.optional("within_s", 0, MAX_SECONDS).orElse(0),
+                manual.share("canceled"),
+                manual.share("left_open"));
     }
 
     private static Weather weather(Fields entry) {

@@ -30,7 +30,7 @@ class AuditTest {
     private static final int NOT_YET_SENT = 3;
     private static final int FIRST_LEG = 0;
 
-    private final Sale sale = new Sale();
+    private final Sale sale = new Sale("");
 
     @BeforeEach
     void playACleanSale() {

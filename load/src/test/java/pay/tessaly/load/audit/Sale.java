@@ -31,9 +31,8 @@ final class Sale implements Ledger {
     static final long SECOND_US = 1_000_000;
     static final long AFTERWARDS_US = 20 * SECOND_US;
 
-    final Plan plan = new Plan(
-            Workloads.with("\"currencies\": {\"USD\": 1}, \"sellers\": {\"count\": 1000000}"), 5, Part.WHOLE, 2, 1);
-    final History history = new History(plan);
+    final Plan plan;
+    final History history;
     final List<GatewayOperation> operations = new ArrayList<>();
     final List<JournalEntry> journal = new ArrayList<>();
     final Map<String, Totals> misreadAccounts = new HashMap<>();
@@ -45,6 +44,13 @@ final class Sale implements Ledger {
 
     long transferFinishedUs = AFTERWARDS_US;
     long payoutPaidPostedUs = AFTERWARDS_US;
+
+    /** @param client the fields of the workload's {@code client} */
+    Sale(String client) {
+        String fields = "\"currencies\": {\"USD\": 1}, \"sellers\": {\"count\": 1000000}, \"client\": {" + client + "}";
+        plan = new Plan(Workloads.with(fields), 5, Part.WHOLE, 2, 1);
+        history = new History(plan);
+    }
 
     Outcomes audit() throws IOException, InterruptedException {
         return Audit.run(history, List.of(operations::forEach), this, 1000);
@@ -163,7 +169,8 @@ final class Sale implements Ledger {
         int number = history.add(transfer);
         Sightings.Question submit = history.transfers().ask(number, AFTERWARDS_US);
         history.transfers().maySave(submit);
-        history.transfers().shown(submit, new Answer(status, 1, reason, AFTERWARDS_US, transferFinishedUs), transferSeenUs);
+        history.transfers()
+                .shown(submit, new Answer(status, 1, reason, AFTERWARDS_US, transferFinishedUs), transferSeenUs);
         return plan.ids().of(number);
     }
 

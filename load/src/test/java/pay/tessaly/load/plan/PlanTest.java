@@ -58,6 +58,16 @@ class PlanTest {
     }
 
     @Test
+    void idsSortAtRandom() {
+        Ids ids = new Ids(1, Part.WHOLE);
+        assertThat(IntStream.range(0, 10_000)
+                        .filter(number -> ids.of(number).compareTo(ids.of(number + 1)) < 0)
+                        .count())
+                .isBetween(3000L, 7000L);
+        assertThat(IntStream.range(0, 10_000)).allMatch(number -> ids.number(ids.of(number), 10_000) == number);
+    }
+
+    @Test
     void partsShareTheRateAndTheHotSellerButNoIds() {
         String hot =
                 "\"sellers\": {\"count\": 9999, \"hot\": [{\"from_s\": 0, \"to_s\": 5, \"sellers\": 1, \"share\": 0.5}]}";
