@@ -50,16 +50,16 @@ plant call-not-driven console gateway/Driver 'calls.add(resolution' 'if (!resolu
 
 # Backup and restore.
 plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'return false;'
-plant no-search-first restore gateway/Driver 'keyAgeMs, forgotten)' '0, null)'
-plant outwait-every-key resend gateway/Driver 'keyAgeMs, forgotten)' 'forgotten != null ? Long.MAX_VALUE / 4 : keyAgeMs, forgotten)'
-plant give-up-while-searching resend shard/CheckoutTenure 'driver.recovery().isLookingUp(checkout)' false
+plant no-search-first restore recovery/Recovery 'hold(call, driver::start)' 'driver.start(call)'
+plant outwait-every-key resend recovery/Recovery 'Math.min(call.sinceMs(), backupAtMs)' 'Long.MIN_VALUE / 4'
+plant give-up-while-searching resend shard/CheckoutTenure 'recovery.isLookingUp(checkout)' false
 plant fail-unasked early-resend backup/ResentTransfers '!Restored.searchesFirst(exchange.placement())' true
 plant fail-while-held-up early-resend backup/ResentTransfers '!desk.seesAllSentBeforeItOpened()' false
 plant fail-unsearched early-resend backup/ResentTransfers 'requireUnpaid(sighting);' ''
 plant reversal-before-void faults gateway/Resolution 'driver.waitsForVoid(call.ref())' false
-plant no-undo-search restore gateway/Resolution 'forgotten.hasSignsToSearch()' false
-plant reason-forgotten early-resend gateway/Recovery 'reasonNamed(reason))' 'Checkout.Reason.CANCELED)'
-plant cancel-while-held early-resend gateway/Recovery 'checkout.phase().isUndecided()' 'checkout.phase() != Checkout.Phase.HELD'
+plant no-undo-search restore recovery/Recovery 'if (signs.isEmpty())' 'if (true)'
+plant reason-forgotten early-resend recovery/Recovery 'reasonNamed(result.reason()))' 'Checkout.Reason.CANCELED)'
+plant cancel-while-held early-resend recovery/Recovery 'checkout.phase().isUndecided()' 'checkout.phase() != Checkout.Phase.HELD'
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 
 # The restart rule, a part at a time.

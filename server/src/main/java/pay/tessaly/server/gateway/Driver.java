@@ -6,9 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
@@ -39,17 +37,10 @@ public final class Driver {
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
     private final Map<String, Integer> openVoids = new HashMap<>();
 
-    private final Recovery recovery;
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private boolean ended;
 
-    public Driver(
-            GatewayDesk desk,
-            Loop loop,
-            Leader leader,
-            Supplier<OptionalLong> restoredFromMs,
-            Consumer<Command> toNextLeader) {
-        recovery = new Recovery(desk, leader, restoredFromMs);
+    public Driver(GatewayDesk desk, Loop loop, Leader leader, Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         this.desk = desk;
         this.loop = loop;
@@ -75,9 +66,7 @@ public final class Driver {
     }
 
     private Resolution add(GatewayCall call, long ageMs) {
-        Recovery.Forgotten forgotten = recovery.asForgotten(call);
-        long keyAgeMs = forgotten == null ? ageMs : mostAgeMs(forgotten.earliestUseMs());
-        Resolution resolution = new Resolution(this, call, keyAgeMs, forgotten);
+        Resolution resolution = new Resolution(this, call, ageMs);
         Invariant.check(open.add(resolution), "an attempt opens once");
         if (call.ref().kind() == OperationRef.Kind.VOID) {
             openVoids.merge(call.ref().owner(), 1, Integer::sum);
@@ -91,10 +80,6 @@ public final class Driver {
      */
     boolean waitsForVoid(OperationRef ref) {
         return ref.kind() == OperationRef.Kind.REVERSAL && ref.attempt() > 1 && openVoids.containsKey(ref.owner());
-    }
-
-    public Recovery recovery() {
-        return recovery;
     }
 
     /** The call's outcome is committed. It may have come by a callback. */
@@ -162,7 +147,6 @@ public final class Driver {
 
     public void end() {
         ended = true;
-        recovery.end();
         open.forEach(resolution -> {
             gatherer.release(resolution);
             resolution.end(false);

@@ -32,7 +32,6 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Driver driver;
-    private final Recovery.@Nullable Forgotten forgotten;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long firstWindowEndMs;
@@ -61,18 +60,14 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     /** When the latest request was made. There is never more than one under way. */
     private long askedMs;
 
-    /**
-     * @param ageMs at least as long as has passed since the key could first be used
-     * @param forgotten null unless an attempt that a restore has forgotten may have made the operation
-     */
-    Resolution(Driver driver, GatewayCall call, long ageMs, Recovery.@Nullable Forgotten forgotten) {
+    /** @param ageMs at least as long as has passed since the key could first be used */
+    Resolution(Driver driver, GatewayCall call, long ageMs) {
         super(call, driver.scratch());
-        this.forgotten = forgotten;
         this.driver = driver;
         // Any earlier leader has stopped sending by now.
         lastSentMs = driver.loop().nowMs();
         firstWindowEndMs = lastSentMs + driver.desk().safeWindowMs() - ageMs;
-        safeUntilMs = forgotten != null ? Long.MIN_VALUE : firstWindowEndMs;
+        safeUntilMs = firstWindowEndMs;
         driver.desk().opened(this);
     }
 
@@ -134,9 +129,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         Gateway gateway = driver.desk().gateway();
         askedMs = driver.loop().nowMs();
         requests++;
-        if (forgotten != null && forgotten.hasSignsToSearch()) {
-            forgotten.searchForSign(this::onSearchedForSign);
-        } else if (pending != null) {
+        if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call.ref(), pending, this);
         } else if (provableAtMs != NEVER || askedMs >= safeUntilMs) {
@@ -155,24 +148,12 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         driver.loop().schedule(delayMs, () -> driver.desk().enqueue(this));
     }
 
-    private void onSearchedForSign(Sighting sighting) {
-        driver.desk().observe(sighting, askedMs);
-        if (sighting == Sighting.Nothing.NOT_FOUND || sighting.isOperation()) {
-            startAfter(0);
-        } else {
-            retry(0);
-        }
-    }
-
     @Override
     public void accept(Sighting sighting) {
         driver.desk().observe(sighting, askedMs);
         lastResult = over ? lastResult : sighting.result();
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
-        if (forgotten != null && !over) {
-            forgotten.saw(sighting, provableAtMs == NEVER);
-        }
         switch (sighting) {
             case Sighting.Decided decided -> driver.report(this, decided.toOutcome(ref()));
             case Sighting.Pending(String operation) -> onPending(operation);

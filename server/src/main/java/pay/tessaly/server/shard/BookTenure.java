@@ -16,9 +16,9 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.backup.Cuts;
-import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.gateway.Driver;
 import pay.tessaly.server.json.Json;
+import pay.tessaly.server.recovery.Recovery;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 abstract class BookTenure implements Tenure, Effects {
@@ -30,6 +30,7 @@ abstract class BookTenure implements Tenure, Effects {
     final Cuts cuts;
     private final Book book;
     final Driver driver;
+    final @Nullable Recovery recovery;
     private final Watches watches;
     private boolean ended;
 
@@ -44,9 +45,10 @@ abstract class BookTenure implements Tenure, Effects {
                 site.desk(),
                 lane.loop(),
                 leader,
-                () -> Restored.backupAtMs(lane.view().placement()),
                 command -> lane.router().write(site.shard().id(), command, _ -> {}));
-        book.forEachOpenSaga(saga -> saga.forEachOpenCall(driver::inherit));
+        recovery = Recovery.ifNeeded(lane, leader, driver, site.desk().gateway());
+        Consumer<GatewayCall> inherit = recovery == null ? driver::inherit : recovery::inherit;
+        book.forEachOpenSaga(saga -> saga.forEachOpenCall(inherit));
     }
 
     /** The answer to a command that is newer than the shard, or null. */
@@ -100,6 +102,8 @@ abstract class BookTenure implements Tenure, Effects {
         } else if (query instanceof Query.Cut cut) {
             reply.accept(cuts.answer(cut.query()));
             afterCut();
+        } else if (query instanceof Query.OfRecovery asked) {
+            reply.accept(Answer.ok(asked.query().answer(recovery)::writeReply));
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             site.desk().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));
@@ -110,12 +114,19 @@ abstract class BookTenure implements Tenure, Effects {
 
     @Override
     public void opened(GatewayCall call) {
-        driver.start(call);
+        if (recovery == null) {
+            driver.start(call);
+        } else {
+            recovery.start(call);
+        }
     }
 
     @Override
     public void settled(OperationRef ref) {
         driver.settled(ref);
+        if (recovery != null) {
+            recovery.settled(ref);
+        }
     }
 
     @Override
@@ -123,7 +134,9 @@ abstract class BookTenure implements Tenure, Effects {
         watches.changed(saga);
         if (saga.isFinal()) {
             site.desk().meters().finished(saga);
-            driver.recovery().finished(saga.key());
+            if (recovery != null) {
+                recovery.finished(saga.key());
+            }
         }
     }
 
@@ -131,12 +144,18 @@ abstract class BookTenure implements Tenure, Effects {
     public void tick() {
         watches.expire();
         cuts.tick();
+        if (recovery != null) {
+            recovery.tick();
+        }
     }
 
     @Override
     public void end() {
         ended = true;
         driver.end();
+        if (recovery != null) {
+            recovery.end();
+        }
         watches.end();
     }
 

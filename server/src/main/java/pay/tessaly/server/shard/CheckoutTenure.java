@@ -15,7 +15,6 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
-import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.Readings;
 
@@ -82,9 +81,7 @@ final class CheckoutTenure extends BookTenure {
             case CheckoutCommand.Settle(Outcome outcome) ->
                 driver.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
-            when action == CheckoutCommand.Action.CANCEL
-                    && Restored.searchesFirst(site.lane().view().placement())
-                    && isBeingLookedUp(id) ->
+            when action == CheckoutCommand.Action.CANCEL && isBeingLookedUp(id) ->
                 Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed");
             default -> null;
         };
@@ -148,8 +145,7 @@ final class CheckoutTenure extends BookTenure {
     }
 
     private boolean isBeingLookedUp(String id) {
-        return orchestrator.find(id) instanceof Checkout checkout
-                && driver.recovery().isLookingUp(checkout);
+        return recovery != null && orchestrator.find(id) instanceof Checkout checkout && recovery.isLookingUp(checkout);
     }
 
     @Override

@@ -86,7 +86,7 @@ final class LedgerTenure extends BookTenure {
                         asked,
                         ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, driver)),
                         site.lane().loop().wallMs());
-            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _, Query.OfRecovery _ -> Verdict.NOT_FOUND;
         };
     }
 }

@@ -10,6 +10,7 @@ import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.server.backup.CutQuery;
+import pay.tessaly.server.recovery.RecoveryQuery;
 import pay.tessaly.server.verify.Head;
 
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
@@ -53,6 +54,8 @@ public sealed interface Query extends Encodable {
 
     record Cut(CutQuery query) implements Query {}
 
+    record OfRecovery(RecoveryQuery query) implements Query {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -66,6 +69,7 @@ public sealed interface Query extends Encodable {
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
             case Cut(CutQuery query) -> query.write(out.number(41));
+            case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -85,6 +89,7 @@ public sealed interface Query extends Encodable {
             case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
             case 41 -> new Cut(CutQuery.read(in));
+            case 42 -> new OfRecovery(RecoveryQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };
     }

@@ -3,7 +3,6 @@ package pay.tessaly.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Encodable;
@@ -51,7 +50,7 @@ class GatewayDeskTest {
         HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
         var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"));
         var desk = new GatewayDesk(loop, gateway, () -> 86_400_000, new Meters(loop));
-        var driver = new Driver(desk, loop, new SureLeader(), OptionalLong::empty, _ -> {});
+        var driver = new Driver(desk, loop, new SureLeader(), _ -> {});
         for (int i = 0; i < 100; i++) {
             driver.start(new GatewayCall(
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));

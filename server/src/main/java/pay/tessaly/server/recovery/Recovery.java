@@ -1,0 +1,251 @@
+package pay.tessaly.server.recovery;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.service.Leader;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.server.gateway.Driver;
+import pay.tessaly.server.gateway.Gateway;
+import pay.tessaly.server.gateway.Sighting;
+import pay.tessaly.server.json.Json;
+
+/**
+ * Stands between a leader's sagas and its {@link Driver} in a restored cluster, and exists in no other. The lost cluster
+ * may have made any call, so each is held here until the gateway has been searched. The driver then gets it as one that
+ * an earlier leader may have sent, under a key as old as the backup.
+ */
+public final class Recovery {
+    private static final long SEARCH_AGAIN_MS = 5000;
+    private static final int MAX_EXAMPLES = 100;
+
+    private final Lane lane;
+    private final Leader leader;
+    private final Driver driver;
+    private final Searches searches;
+    private final long backupAtMs;
+    private final Map<OperationRef, GatewayCall> held = new LinkedHashMap<>();
+
+    /** Held refunds and payouts that the lost cluster never made, and no longer can. */
+    private final Set<OperationRef> provedUnsent = new HashSet<>();
+
+    /** Open checkouts that had no authorization at the gateway, and so nothing else either. */
+    private final Set<String> provedNew = new HashSet<>();
+
+    /** Open checkouts with a call that the lost cluster never got an outcome for. */
+    private final Set<String> provedUnfinished = new HashSet<>();
+
+    private final Set<String> searchingForCaptures = new HashSet<>();
+
+    private Recovery(Lane lane, Leader leader, Driver driver, Gateway gateway) {
+        this.lane = lane;
+        this.leader = leader;
+        this.driver = driver;
+        searches = new Searches(lane, leader, gateway);
+        backupAtMs = RecoveryStage.backupAtMs(lane.view().placement());
+    }
+
+    /** A cluster is restored before it starts, so a leader that needs none now never will. */
+    public static @Nullable Recovery ifNeeded(Lane lane, Leader leader, Driver driver, Gateway gateway) {
+        return RecoveryStage.of(lane.view().placement()) == RecoveryStage.LIVE
+                ? null
+                : new Recovery(lane, leader, driver, gateway);
+    }
+
+    /** Takes on a call that has just been committed. */
+    public void start(GatewayCall call) {
+        if (stage() == RecoveryStage.LIVE || provedNew.contains(call.ref().owner())) {
+            driver.start(call);
+        } else {
+            hold(call, driver::start);
+        }
+    }
+
+    /** Takes on a call that was open when this leader began. */
+    public void inherit(GatewayCall call) {
+        hold(call, this::handOver);
+    }
+
+    /** @param ifNew takes an authorization that the gateway doesn't have */
+    private void hold(GatewayCall call, Consumer<GatewayCall> ifNew) {
+        OperationRef ref = call.ref();
+        held.put(ref, call);
+        switch (ref.kind()) {
+            case AUTHORIZATION ->
+                search(call, ref, result -> {
+                    noteIfUnfinished(ref, result);
+                    if (!result.isFound()) {
+                        provedNew.add(ref.owner());
+                    }
+                    release(call, result.isFound() ? this::handOver : ifNew);
+                });
+            case CAPTURE ->
+                searchForUndoing(
+                        call,
+                        List.of(
+                                new OperationRef(Kind.VOID, ref.owner(), "", 1),
+                                new OperationRef(Kind.REVERSAL, ref.owner(), ref.part(), 1)));
+            case VOID, REVERSAL -> {
+                // The driver's own search is enough for these, so this one only waits for the promotion.
+                if (stage() == RecoveryStage.STANDBY) {
+                    search(call, ref, _ -> release(call, this::handOver));
+                } else {
+                    release(call, this::handOver);
+                }
+            }
+            case REFUND, PAYOUT -> searchForTransfer(call);
+        }
+    }
+
+    /** Completing a checkout that had been undone would credit its sellers with refunded money. */
+    private void searchForUndoing(GatewayCall capture, List<OperationRef> signs) {
+        if (signs.isEmpty()) {
+            search(capture, capture.ref(), result -> {
+                noteIfUnfinished(capture.ref(), result);
+                release(capture, this::handOver);
+            });
+            return;
+        }
+        search(capture, signs.getFirst(), result -> {
+            if (result.isFound()) {
+                leader.propose(new CheckoutCommand.Undo(capture.ref().owner(), reasonNamed(result.reason())));
+            }
+            searchForUndoing(capture, result.isFound() ? List.of() : signs.subList(1, signs.size()));
+        });
+    }
+
+    /** One that was open in the backup may have failed since, and been made under another id. Only an operator knows. */
+    private void searchForTransfer(GatewayCall call) {
+        search(call, call.ref(), result -> {
+            if (result.isFound() || stage() != RecoveryStage.REPLAYING) {
+                release(call, this::handOver);
+                return;
+            }
+            if (result.isFinal()) {
+                provedUnsent.add(call.ref());
+            }
+            leader.later(SEARCH_AGAIN_MS, () -> searchForTransfer(call));
+        });
+    }
+
+    private void search(GatewayCall call, OperationRef wanted, Consumer<Searches.Result> then) {
+        searches.find(wanted, () -> held.containsKey(call.ref()), then);
+    }
+
+    private void noteIfUnfinished(OperationRef ref, Searches.Result result) {
+        if (!(result.sighting() instanceof Sighting.Decided)) {
+            provedUnfinished.add(ref.owner());
+        }
+    }
+
+    private void release(GatewayCall call, Consumer<GatewayCall> to) {
+        settled(call.ref());
+        to.accept(call);
+    }
+
+    /** The lost cluster can't have used a key before both the intent and the backup. */
+    private void handOver(GatewayCall call) {
+        driver.inherit(new GatewayCall(
+                call.ref(),
+                Math.min(call.sinceMs(), backupAtMs),
+                call.amount(),
+                call.currency(),
+                call.subject(),
+                call.reason()));
+    }
+
+    /** The first release gave the gateway no reason. */
+    private static Checkout.Reason reasonNamed(String name) {
+        return Arrays.stream(Checkout.Reason.values())
+                .filter(reason ->
+                        reason != Checkout.Reason.NONE && Json.name(reason).equals(name))
+                .findFirst()
+                .orElse(Checkout.Reason.CANCELED);
+    }
+
+    /**
+     * Whether the checkout may have completed after the backup, in which case it is being looked up and must not be
+     * given up. Its goods are shipped, and if it has been refunded since, the gateway would decline its reversal for ever.
+     */
+    public boolean isLookingUp(Checkout checkout) {
+        if (stage() == RecoveryStage.LIVE || provedUnfinished.contains(checkout.key())) {
+            return false;
+        }
+        if (checkout.phase() == Checkout.Phase.HELD && searchingForCaptures.add(checkout.key())) {
+            searchForCaptures(checkout.key(), checkout.order().legs(), true);
+        }
+        return checkout.phase().isUndecided();
+    }
+
+    /** A manual checkout has no open call to find this out by. Any capture shows that its client had asked for all. */
+    private void searchForCaptures(String checkout, List<Order.Leg> legs, boolean absentForGood) {
+        OperationRef capture =
+                new OperationRef(Kind.CAPTURE, checkout, legs.getFirst().seller(), 1);
+        searches.find(capture, () -> searchingForCaptures.contains(checkout), result -> {
+            if (!result.isFound() && legs.size() > 1) {
+                searchForCaptures(checkout, legs.subList(1, legs.size()), absentForGood && result.isFinal());
+                return;
+            }
+            searchingForCaptures.remove(checkout);
+            if (result.isFound()) {
+                leader.propose(new CheckoutCommand.Signal(checkout, CheckoutCommand.Action.CAPTURE));
+            } else if (absentForGood && result.isFinal()) {
+                provedUnfinished.add(checkout);
+            }
+        });
+    }
+
+    /** Fails the chosen refunds and payouts, as far as it is proved that they were never made. */
+    public void failUnsent(Predicate<OperationRef> chosen) {
+        List.copyOf(provedUnsent).stream().filter(chosen).forEach(ref -> {
+            settled(ref);
+            leader.propose(Command.settle(new Outcome(ref, Outcome.Result.DECLINED, "")));
+        });
+    }
+
+    public RecoveryStatus status() {
+        List<RecoveryStatus.Unsent> unsent = held.values().stream()
+                .filter(call -> call.ref().kind() == Kind.REFUND || call.ref().kind() == Kind.PAYOUT)
+                .map(call -> new RecoveryStatus.Unsent(call.ref(), call.currency(), call.amount()))
+                .toList();
+        return new RecoveryStatus(
+                searches.sincePromotionMs(), unsent.size(), unsent.subList(0, Math.min(unsent.size(), MAX_EXAMPLES)));
+    }
+
+    public void settled(OperationRef ref) {
+        held.remove(ref);
+        provedUnsent.remove(ref);
+    }
+
+    public void finished(String sagaKey) {
+        provedUnfinished.remove(sagaKey);
+        provedNew.remove(sagaKey);
+        searchingForCaptures.remove(sagaKey);
+    }
+
+    public void tick() {
+        searches.proceed();
+    }
+
+    public void end() {
+        searches.end();
+    }
+
+    private RecoveryStage stage() {
+        return RecoveryStage.of(lane.view().placement());
+    }
+}
