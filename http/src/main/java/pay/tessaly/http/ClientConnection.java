@@ -9,7 +9,7 @@ interface ClientConnection {
     /** Takes over the channel, which has just connected. */
     void start();
 
-    /** Whether the server has yet to complete the handshake. */
+    /** Whether the server has yet to say anything in this version of HTTP, though it had the chance. */
     boolean isOpening();
 
     boolean hasRoom();

@@ -12,21 +12,43 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one server: name look-up, TCP, then TLS. */
-record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
+final class Dialer {
     private static final int TIMEOUT_MS = 3000;
+
+    private final EventLoop loop;
+    private final Origin origin;
+    private final @Nullable SslContext tls;
+
+    /** Of the name's addresses, the one that last took a connection. It is tried first. */
+    private @Nullable InetAddress working;
+
+    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
+        this.loop = loop;
+        this.origin = origin;
+        this.tls = tls;
+    }
+
+    Origin origin() {
+        return origin;
+    }
 
     /** Calls one of the two back later, on the loop. */
     void dial(Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
-        Promise<InetAddress> address = loop.newPromise();
+        Promise<InetAddress[]> address = loop.newPromise();
         address.addListener(_ -> {
             if (address.isSuccess()) {
-                connect(new InetSocketAddress(address.getNow(), origin.port()), onOpen, onFailure);
+                List<InetAddress> all = Arrays.stream(address.getNow())
+                        .sorted(Comparator.comparing(each -> !each.equals(working)))
+                        .toList();
+                connect(all, onOpen, onFailure);
             } else {
                 onFailure.accept(address.cause());
             }
@@ -34,14 +56,14 @@ record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
         // The JDK's look-up blocks, so it stays off the loop.
         Thread.startVirtualThread(() -> {
             try {
-                address.setSuccess(InetAddress.getByName(origin.host()));
+                address.setSuccess(InetAddress.getAllByName(origin.host()));
             } catch (UnknownHostException e) {
                 address.setFailure(e);
             }
         });
     }
 
-    private void connect(InetSocketAddress address, Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
+    private void connect(List<InetAddress> addresses, Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(EpollSocketChannel.class)
@@ -50,13 +72,19 @@ record Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
                 // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
                 .option(ChannelOption.SO_LINGER, 0)
                 .handler(new ChannelInboundHandlerAdapter())
-                .connect(address);
+                .connect(addresses.getFirst(), origin.port());
         Channel channel = connecting.channel();
         connecting.addListener(_ -> {
             if (!connecting.isSuccess()) {
                 // If no socket could be made, Netty says so on a thread of its own.
-                loop.execute(() -> onFailure.accept(connecting.cause()));
-            } else if (tls == null) {
+                loop.execute(
+                        addresses.size() > 1
+                                ? () -> connect(addresses.subList(1, addresses.size()), onOpen, onFailure)
+                                : () -> onFailure.accept(connecting.cause()));
+                return;
+            }
+            working = addresses.getFirst();
+            if (tls == null) {
                 onOpen.accept(channel);
             } else {
                 SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());

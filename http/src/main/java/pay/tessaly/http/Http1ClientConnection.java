@@ -21,6 +21,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
     private final Origin origin;
     private final Runnable onRoom;
     private @Nullable Call current;
+    private boolean heard;
     private long usedAtNs = System.nanoTime();
 
     Http1ClientConnection(Channel channel, Origin origin, Runnable onRoom) {
@@ -37,7 +38,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
 
     @Override
     public boolean isOpening() {
-        return false;
+        return !heard && current != null && System.nanoTime() < current.deadlineNs;
     }
 
     @Override
@@ -76,6 +77,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
             channel.close();
         } else if (message.status().code() >= 200) {
             current = null;
+            heard = true;
             usedAtNs = System.nanoTime();
             if (!HttpUtil.isKeepAlive(message)) {
                 channel.close();

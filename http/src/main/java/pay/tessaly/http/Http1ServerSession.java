@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -17,22 +18,24 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1. Pipelined requests are handled one at a time, so each sees the effects of those before it. */
 final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> implements ServerConnection.Session {
-    /** Reading stops here; requests already read from the socket still join the queue. */
+    /** Reading stops here. */
     private static final int PIPELINED_MAX = 16;
 
     private final ServerConnection connection;
     private final Channel channel;
+    private final Http1RequestDecoder decoder;
+    private int undecodedBytes;
+    private boolean draining;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private @Nullable Exchange reading;
     private boolean advancing;
     private boolean lastAnswerSent;
 
-    private final class Exchange implements Consumer<Response> {
+    private final class Exchange implements Responder {
         final HttpRequest head;
         final long begunAtMs = connection.markActive();
         final BodyBuffer body = new BodyBuffer();
@@ -57,11 +60,17 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         }
 
         @Override
+        public void whenHurried(Runnable task) {
+            connection.hold(this, task);
+        }
+
+        @Override
         public void accept(Response response) {
             if (answer != null) {
                 return;
             }
             answer = response;
+            connection.answered(this);
             if (exchanges.size() > 1) {
                 // The handler must not be given the next request from inside its own call to respond.
                 channel.eventLoop().execute(Http1ServerSession.this::advance);
@@ -71,7 +80,8 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         }
     }
 
-    Http1ServerSession(ServerConnection connection, Channel channel) {
+    Http1ServerSession(ServerConnection connection, Channel channel, Http1RequestDecoder decoder) {
+        this.decoder = decoder;
         this.connection = connection;
         this.channel = channel;
     }
@@ -102,7 +112,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         var exchange = new Exchange(head);
         exchanges.add(exchange);
         if (head.decoderResult().isSuccess()) {
-            exchange.hold(head.uri().length() + HeaderSize.of(head.headers()::iteratorCharSequence));
+            exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES
+                    + head.uri().length()
+                    + HeaderSize.of(head.headers()::iteratorCharSequence));
             int limit = connection.bodyLimit(head.uri());
             if (HttpUtil.getContentLength(head, 0L) > limit) {
                 exchange.answer = Refusals.bodyTooLarge(limit);
@@ -148,7 +160,36 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         } finally {
             advancing = false;
         }
-        channel.config().setAutoRead(exchanges.size() < PIPELINED_MAX);
+        boolean full = reading == null && exchanges.size() >= PIPELINED_MAX;
+        decoder.pause(channel.pipeline(), full);
+        connection.setReading(!full);
+        connection.addBuffered(decoder.waitingBytes() - undecodedBytes);
+        undecodedBytes = decoder.waitingBytes();
+        if (draining) {
+            // By then the decoder has handed on any whole request that it still had.
+            channel.eventLoop().execute(this::closeIfDrained);
+        }
+    }
+
+    @Override
+    public void drain() {
+        draining = true;
+        advance();
+    }
+
+    private void closeIfDrained() {
+        boolean cutShort = exchanges.peekFirst() == reading && connection.isInputClosed();
+        if (!decoder.isBehind() && (exchanges.isEmpty() || cutShort)) {
+            connection.closeAfterWrites();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            connection.drain();
+            advance();
+        }
     }
 
     private boolean step(Exchange first) {
@@ -172,6 +213,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
     }
 
     private void write(Exchange exchange, Response answer) {
+        exchange.keepAlive &= !(draining && exchanges.isEmpty() && decoder.waitingBytes() == 0);
         byte[] body = exchange.head.method().equals(HttpMethod.HEAD) ? BodyBuffer.EMPTY : answer.body();
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
@@ -186,13 +228,12 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
             exchanges.clear();
         }
         connection.markActive();
-        connection.addBuffered(body.length);
-        channel.writeAndFlush(message).addListener(_ -> {
-            connection.addBuffered(-body.length);
-            if (!exchange.keepAlive) {
-                ((DuplexChannel) channel).shutdownOutput();
-            }
-        });
+        if (exchange.keepAlive) {
+            channel.writeAndFlush(message, channel.voidPromise());
+        } else {
+            channel.writeAndFlush(message).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        }
+        connection.countUnsent();
     }
 
     @Override

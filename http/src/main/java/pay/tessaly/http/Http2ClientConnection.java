@@ -135,37 +135,37 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private void cancel(Call call) {
         writer.reset(call.id, Http2Error.CANCEL);
-        fail(call);
+        fail(call, Response.NO_ANSWER);
     }
 
-    private void fail(Call call) {
+    private void fail(Call call, Response how) {
         remove(call);
-        call.finish(Response.NO_ANSWER);
+        call.finish(how);
     }
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
         Call call = streams.get(streamId);
         if (call != null) {
-            fail(call);
+            fail(call, errorCode == Http2Error.REFUSED_STREAM.code() ? Response.NOT_SENT : Response.NO_ANSWER);
         }
     }
 
     @Override
     public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
-        failAbove(lastStreamId);
+        failAbove(lastStreamId, Response.NOT_SENT);
     }
 
     @Override
     public void failAll() {
-        failAbove(0);
+        failAbove(0, Response.NO_ANSWER);
     }
 
-    private void failAbove(int streamId) {
+    private void failAbove(int streamId, Response how) {
         draining = true;
         for (Call call : List.copyOf(streams.values())) {
             if (call.id > streamId) {
-                fail(call);
+                fail(call, how);
             }
         }
     }

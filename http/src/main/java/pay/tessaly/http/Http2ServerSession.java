@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
@@ -13,15 +14,15 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/2. */
 final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange> implements ServerConnection.Session {
     private final ServerConnection connection;
     private int unfinishedRequests;
+    private boolean draining;
 
-    final class Exchange extends Http2Stream implements Consumer<Response> {
+    final class Exchange extends Http2Stream implements Responder {
         final long begunAtMs = connection.markActive();
         final boolean bodiless;
         String target;
@@ -33,6 +34,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         boolean whole;
         boolean answered;
 
+        @Nullable
+        Runnable hurry;
+
         Exchange(int id, Http2Headers headers) {
             this.id = id;
             this.bodiless = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
@@ -43,6 +47,16 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         void hold(long bytes) {
             bufferedBytes += bytes;
             connection.addBuffered(bytes);
+        }
+
+        @Override
+        public void whenHurried(Runnable task) {
+            hurry = task;
+            if (answered) {
+                channel.eventLoop().execute(task);
+            } else {
+                connection.hold(this, task);
+            }
         }
 
         @Override
@@ -86,7 +100,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             return;
         }
         lastPeerStreamId = streamId;
-        if (streams.size() >= STREAMS_MAX) {
+        if (streams.size() >= STREAMS_MAX || draining) {
             writer.reset(streamId, Http2Error.REFUSED_STREAM);
             return;
         }
@@ -94,11 +108,14 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         streams.put(streamId, exchange);
         unfinishedRequests++;
         int headerBytes = HeaderSize.of(headers);
-        exchange.hold(headerBytes);
+        exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES + headerBytes);
         if (headerBytes > ServerLimits.HEADER_BYTES_MAX) {
             exchange.accept(Refusals.HEADERS_TOO_LARGE);
         } else if (headers.method() == null || exchange.target.isEmpty()) {
             exchange.accept(Refusals.MALFORMED);
+        } else if (!endStream && headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
+            headerBlock.accept(":status", "100");
+            writer.headers(streamId, headerBlock, false);
         }
         if (endStream) {
             finishRequest(exchange);
@@ -136,7 +153,6 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             return;
         }
         exchange.headers = null;
-        exchange.hold(-exchange.bufferedBytes);
         byte[] body = exchange.takeIncoming();
         CharSequence declared = headers.get(HttpHeaderNames.CONTENT_LENGTH);
         if (declared != null && !AsciiString.contentEquals(declared, Integer.toString(body.length))) {
@@ -172,17 +188,44 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
     private void end(Exchange exchange) {
         remove(exchange);
+        if (exchange.hurry != null) {
+            connection.answered(exchange);
+            if (!exchange.answered) {
+                channel.eventLoop().execute(exchange.hurry);
+            }
+        }
         exchange.answered = true;
         exchange.hold(-exchange.bufferedBytes);
         if (!exchange.whole) {
             unfinishedRequests--;
         }
+        closeIfDrained();
+    }
+
+    @Override
+    public void drain() {
+        draining = true;
+        writer.goAway(lastPeerStreamId, Http2Error.NO_ERROR);
+        closeIfDrained();
+    }
+
+    private void closeIfDrained() {
+        if (draining && streams.isEmpty()) {
+            writer.flush();
+            connection.closeAfterWrites();
+        }
+    }
+
+    @Override
+    void onInputClosed() {
+        connection.drain();
     }
 
     /** A client that doesn't read its answers isn't read from. */
     @Override
     void onActivity() {
-        channel.config().setAutoRead(channel.isWritable());
+        connection.setReading(channel.isWritable());
+        connection.countUnsent();
     }
 
     @Override

@@ -3,6 +3,7 @@ package pay.tessaly.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
@@ -58,6 +59,9 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
 
     /** Bytes came in, or the socket's writability changed. */
     abstract void onActivity();
+
+    /** The other end will send no more, but may still read. */
+    void onInputClosed() {}
 
     final void start(Http2Settings settings) {
         writer.settings(settings.initialWindowSize(RECEIVE_WINDOW_BYTES));
@@ -213,6 +217,13 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
                 writeBlocked();
             }
             onActivity();
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof ChannelInputShutdownEvent) {
+                onInputClosed();
+            }
         }
 
         @Override

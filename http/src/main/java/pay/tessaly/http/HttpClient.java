@@ -5,8 +5,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Calls one server from one event loop, over a pool of connections that grows as streams run out. It never retries:
- * only the caller knows whether that is safe.
+ * only the caller knows whether that is safe, though {@link Response#NOT_SENT} always is.
  */
 public final class HttpClient implements AutoCloseable {
     /** A request that has found no connection by then fails unsent, so that none leaves long after it was decided. */
@@ -30,21 +32,40 @@ public final class HttpClient implements AutoCloseable {
 
     private final EventLoop loop;
     private final Dialer dialer;
-    private final Protocol protocol;
+    private final VersionChoice version;
     private final Executor guard;
-    private final int connectionsMax;
-    private final int callsPerConnection;
-    private final List<Pooled> pool = new ArrayList<>();
+    private final Set<Pooled> pool = new LinkedHashSet<>();
+    /** All that have room, and perhaps some that no longer do. */
+    private final SequencedSet<Pooled> roomy = new LinkedHashSet<>();
+
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private @Nullable ClientConnection current;
     private int dialing;
-    private int lastUsed;
     private long redialAtNs = System.nanoTime();
     private long logAtNs = redialAtNs;
     private boolean unreachable;
     private boolean sweepScheduled;
     private boolean closed;
 
-    private record Pooled(Channel channel, ClientConnection connection) {}
+    private final class Pooled {
+        final Channel channel;
+        final boolean http2;
+        final ClientConnection connection;
+
+        Pooled(Channel channel, boolean http2) {
+            this.channel = channel;
+            this.http2 = http2;
+            connection = http2
+                    ? new Http2ClientConnection(channel, dialer.origin(), this::onRoom)
+                    : new Http1ClientConnection(channel, dialer.origin(), this::onRoom);
+        }
+
+        private void onRoom() {
+            unreachable = false;
+            roomy.add(this);
+            writeWaiting();
+        }
+    }
 
     private record Waiting(Request request, Call call, long writeByNs) {}
 
@@ -66,10 +87,8 @@ public final class HttpClient implements AutoCloseable {
         Origin origin = Origin.of(base);
         this.loop = loop;
         this.dialer = new Dialer(loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null);
-        this.protocol = protocol;
+        version = new VersionChoice(protocol);
         this.guard = guard;
-        this.connectionsMax = protocol == Protocol.HTTP_2 ? 128 : 4096;
-        this.callsPerConnection = protocol == Protocol.HTTP_2 ? Http2Session.STREAMS_MAX : 1;
     }
 
     /**
@@ -87,7 +106,7 @@ public final class HttpClient implements AutoCloseable {
         if (connection != null) {
             connection.begin(request, call);
         } else if (closed || waiting.size() >= WAITING_MAX) {
-            loop.execute(() -> call.finish(Response.NO_ANSWER));
+            loop.execute(() -> call.finish(Response.NOT_SENT));
         } else {
             long writeByNs = Math.min(call.deadlineNs, nowNs + TimeUnit.MILLISECONDS.toNanos(UNWRITTEN_MS_MAX));
             waiting.add(new Waiting(request, call, writeByNs));
@@ -110,22 +129,19 @@ public final class HttpClient implements AutoCloseable {
 
     /** Stays with one connection until it is full, so that calls made together share a write. */
     private @Nullable ClientConnection withRoom() {
-        for (int tried = 0; tried < pool.size(); tried++, lastUsed++) {
-            if (lastUsed >= pool.size()) {
-                lastUsed = 0;
+        while (current == null || !current.hasRoom()) {
+            if (roomy.isEmpty()) {
+                return null;
             }
-            ClientConnection connection = pool.get(lastUsed).connection;
-            if (connection.hasRoom()) {
-                return connection;
-            }
+            current = roomy.removeFirst().connection;
         }
-        return null;
+        return current;
     }
 
     private void writeWaiting() {
         while (!waiting.isEmpty()) {
             if (waiting.getFirst().writeByNs <= System.nanoTime()) {
-                waiting.removeFirst().call.finish(Response.NO_ANSWER);
+                waiting.removeFirst().call.finish(Response.NOT_SENT);
                 continue;
             }
             ClientConnection connection = withRoom();
@@ -140,16 +156,23 @@ public final class HttpClient implements AutoCloseable {
     private void failWaiting() {
         List<Waiting> failed = List.copyOf(waiting);
         waiting.clear();
-        failed.forEach(each -> each.call.finish(Response.NO_ANSWER));
+        failed.forEach(each -> each.call.finish(Response.NOT_SENT));
     }
 
     private void grow(long nowNs) {
+        boolean http2 = version.expectsHttp2();
+        int connectionsMax = http2
+                ? 128 + (int) pool.stream().filter(pooled -> !pooled.http2).count()
+                : 4096;
+        int callsPerConnection = http2 ? Http2Session.STREAMS_MAX : 1;
         int wanted = Math.min(Math.ceilDiv(waiting.size(), callsPerConnection), unreachable ? 1 : connectionsMax);
         if (dialing >= wanted || pool.size() + dialing >= connectionsMax || nowNs < redialAtNs) {
             return;
         }
-        long opening = protocol == Protocol.HTTP_2
-                ? pool.stream().filter(pooled -> pooled.connection.isOpening()).count()
+        long opening = http2
+                ? pool.stream()
+                        .filter(pooled -> pooled.http2 && pooled.connection.isOpening())
+                        .count()
                 : 0;
         while (dialing + opening < wanted && pool.size() + dialing < connectionsMax) {
             dialing++;
@@ -166,27 +189,24 @@ public final class HttpClient implements AutoCloseable {
             channel.close();
             return;
         }
-        Runnable onRoom = () -> {
-            unreachable = false;
-            writeWaiting();
-        };
-        ClientConnection connection = switch (protocol) {
-            case HTTP_1_1 -> new Http1ClientConnection(channel, dialer.origin(), onRoom);
-            case HTTP_2 -> new Http2ClientConnection(channel, dialer.origin(), onRoom);
-        };
-        var pooled = new Pooled(channel, connection);
+        var pooled = new Pooled(channel, version.speaksHttp2(channel));
         pool.add(pooled);
         // A write inside send can close the channel, so the calls are failed from a task of their own.
         channel.closeFuture().addListener(_ -> loop.execute(() -> onClosed(pooled)));
         scheduleSweep();
-        connection.start();
+        pooled.connection.start();
     }
 
     private void onClosed(Pooled pooled) {
         pool.remove(pooled);
+        roomy.remove(pooled);
         pooled.connection.failAll();
         if (pooled.connection.isOpening() && !closed) {
-            onUnreachable("it didn't answer in HTTP/2");
+            if (version.refused(pooled.http2)) {
+                grow(System.nanoTime());
+            } else if (pooled.http2) {
+                onUnreachable("it didn't answer in HTTP/2");
+            }
         }
     }
 
@@ -216,7 +236,12 @@ public final class HttpClient implements AutoCloseable {
             scheduleSweep();
         }
         long nowNs = System.nanoTime();
-        List.copyOf(pool).forEach(pooled -> pooled.connection.sweep(nowNs));
+        for (Pooled pooled : List.copyOf(pool)) {
+            pooled.connection.sweep(nowNs);
+            if (pooled.connection.hasRoom()) {
+                roomy.add(pooled);
+            }
+        }
         writeWaiting();
         grow(nowNs);
     }

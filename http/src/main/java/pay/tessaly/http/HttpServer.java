@@ -13,11 +13,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
     public static final int BODY_BYTES_MAX = 64 * 1024;
 
+    private static final long DRAIN_POLL_NS = 10_000_000;
+
+    private boolean closed;
     private final Channel listener;
     private final Map<EventLoop, ServerLoop> loops;
 
@@ -54,7 +59,7 @@ public final class HttpServer implements AutoCloseable {
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop,
             ToIntFunction<String> bodyBytesMax) {
-        return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.standard(bodyBytesMax));
+        return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.standard(group, bodyBytesMax));
     }
 
     static HttpServer startWithLimits(
@@ -77,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -98,10 +104,24 @@ public final class HttpServer implements AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    /**
+     * Stops listening, tells clients to go elsewhere, ends their waits, and returns once every request that was taken
+     * has its answer, or the time is up.
+     */
+    public void drain(Duration patience) {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        listener.close().awaitUninterruptibly();
+        loops.values().forEach(ServerLoop::drain);
+        while (System.nanoTime() < deadlineNs && !loops.values().stream().allMatch(ServerLoop::isEmpty)) {
+            LockSupport.parkNanos(DRAIN_POLL_NS);
+        }
+    }
+
     /** Stops listening and closes every connection. The event loops keep running. */
     @Override
     public void close() {
-        if (listener.isOpen()) {
+        if (!closed) {
+            closed = true;
             listener.close().awaitUninterruptibly();
             loops.values().forEach(ServerLoop::close);
         }

@@ -2,9 +2,8 @@ package pay.tessaly.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.List;
 
@@ -21,13 +20,11 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         byte[] preface = FrameWriter.CLIENT_PREFACE;
         for (int i = 0; i < Math.min(preface.length, input.readableBytes()); i++) {
             if (input.getByte(input.readerIndex() + i) != preface[i]) {
-                var limits = new HttpDecoderConfig()
-                        .setMaxInitialLineLength(ServerLimits.HEADER_BYTES_MAX)
-                        .setMaxHeaderSize(ServerLimits.HEADER_BYTES_MAX);
-                var session = new Http1ServerSession(connection, context.channel());
+                var decoder = new Http1RequestDecoder();
+                var session = new Http1ServerSession(connection, context.channel(), decoder);
                 connection.speak(session);
                 context.pipeline()
-                        .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), session)
+                        .addLast(decoder, new HttpResponseEncoder(), session)
                         .remove(this);
                 return;
             }
@@ -38,6 +35,13 @@ final class ProtocolDetector extends ByteToMessageDecoder {
             connection.speak(session);
             session.start();
             context.pipeline().remove(this);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            connection.close();
         }
     }
 

@@ -11,6 +11,9 @@ public record Response(int status, Headers headers, byte[] body) {
     /** The request may or may not have reached the server. */
     public static final Response NO_ANSWER = new Response(0, Headers.NONE, BodyBuffer.EMPTY);
 
+    /** Also has status 0, but the server has said that it didn't take the request, or none of it was written. */
+    public static final Response NOT_SENT = new Response(0, Headers.of("x-not-sent", "true"), BodyBuffer.EMPTY);
+
     public String bodyText() {
         return new String(body, StandardCharsets.UTF_8);
     }

@@ -1,7 +1,10 @@
 package pay.tessaly.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.function.Consumer;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Holds an accepted connection to the server's limits, whichever protocol it speaks. */
@@ -12,12 +15,18 @@ final class ServerConnection {
 
         /** Gives up on requests that began before this time and still aren't whole. */
         void expireRequests(long begunBeforeMs);
+
+        /** No further request will come, or be taken. It closes the connection once it has answered the rest. */
+        void drain();
     }
 
     private final ServerLoop loop;
     private final Channel channel;
     private @Nullable Session session;
     private long bufferedBytes;
+    private final Map<Responder, Runnable> held = new HashMap<>();
+    private long unsentBytes;
+    private boolean draining;
     private long activeAtMs;
     private boolean closed;
 
@@ -31,7 +40,7 @@ final class ServerConnection {
         session = chosen;
     }
 
-    void dispatch(Request request, Consumer<Response> respond) {
+    void dispatch(Request request, Responder respond) {
         if (!closed) {
             loop.dispatch(request, respond);
         }
@@ -51,6 +60,64 @@ final class ServerConnection {
         }
     }
 
+    /** Counts the answers that the socket has yet to take. */
+    void countUnsent() {
+        long pending = channel.isWritable()
+                ? channel.config().getWriteBufferHighWaterMark() + 1 - channel.bytesBeforeUnwritable()
+                : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+        if (channel.isActive() && pending != unsentBytes) {
+            long change = pending - unsentBytes;
+            unsentBytes = pending;
+            addBuffered(change);
+        }
+    }
+
+    /** See {@link Responder#whenHurried}. */
+    void hold(Responder responder, Runnable hurry) {
+        if (closed || draining) {
+            channel.eventLoop().execute(hurry);
+        } else {
+            held.put(responder, hurry);
+        }
+    }
+
+    void answered(Responder responder) {
+        if (!held.isEmpty()) {
+            held.remove(responder);
+        }
+    }
+
+    private void hurry() {
+        held.values().forEach(channel.eventLoop()::execute);
+        held.clear();
+    }
+
+    void drain() {
+        if (session == null) {
+            close();
+        } else if (!draining) {
+            draining = true;
+            hurry();
+            session.drain();
+        }
+    }
+
+    /** Netty closes a connection that is read after its client's half-close. */
+    void setReading(boolean wanted) {
+        if (wanted != channel.config().isAutoRead() && !isInputClosed()) {
+            channel.config().setAutoRead(wanted);
+        }
+    }
+
+    boolean isInputClosed() {
+        return ((DuplexChannel) channel).isInputShutdown();
+    }
+
+    /** Closes once all that was written has been sent. */
+    void closeAfterWrites() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> close());
+    }
+
     int bodyLimit(String target) {
         return loop.limits().bodyLimit(target);
     }
@@ -68,6 +135,7 @@ final class ServerConnection {
     }
 
     void sweep() {
+        countUnsent();
         if (loop.nowMs() - activeAtMs > loop.limits().idleMs()) {
             close();
         } else if (session != null) {
@@ -80,6 +148,7 @@ final class ServerConnection {
             closed = true;
             loop.forget(this);
             channel.close();
+            hurry();
         }
     }
 }

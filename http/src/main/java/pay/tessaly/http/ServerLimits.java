@@ -1,12 +1,16 @@
 package pay.tessaly.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
 import java.util.function.ToIntFunction;
+import java.util.stream.StreamSupport;
 
 /**
  * What clients may cost a server.
  *
  * @param connectionsMax beyond it, the connection that has been idle longest makes way
- * @param bufferedBytesPerLoopMax half-read requests and unsent answers; beyond it, the connection that holds most is
+ * @param bufferedBytesPerLoopMax requests that await an answer, and unsent answers; beyond it, the connection that holds most is
  *     closed
  * @param requestMs the time to send a body once its headers have arrived
  * @param idleMs how long a connection may go without a request or an answer
@@ -20,9 +24,23 @@ record ServerLimits(
         ToIntFunction<String> bodyBytesMax) {
     static final int HEADER_BYTES_MAX = 16 * 1024;
 
-    /** The idle time is longer than the 60 s for which an answer may be held. */
-    static ServerLimits standard(ToIntFunction<String> bodyBytesMax) {
-        return new ServerLimits(32_768, 128 << 20, 30_000, 120_000, bodyBytesMax);
+    /** What a request's objects cost, besides its own bytes. */
+    static final int REQUEST_OVERHEAD_BYTES = 512;
+
+    /**
+     * Clients get at most half of the process's files and a quarter of its heap. The idle time is longer than the 60 s
+     * for which an answer may be held.
+     */
+    static ServerLimits standard(EventLoopGroup group, ToIntFunction<String> bodyBytesMax) {
+        long files =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        long loops = StreamSupport.stream(group.spliterator(), false).count();
+        return new ServerLimits(
+                (int) Math.min(32_768, files / 2),
+                (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / loops),
+                30_000,
+                120_000,
+                bodyBytesMax);
     }
 
     int bodyLimit(String target) {

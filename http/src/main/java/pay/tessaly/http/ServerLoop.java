@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +59,7 @@ final class ServerLoop {
         channel.pipeline().addLast(new ProtocolDetector(connection));
     }
 
-    void dispatch(Request request, Consumer<Response> respond) {
+    void dispatch(Request request, Responder respond) {
         try {
             handler.handle(request, respond);
         } catch (RuntimeException e) {
@@ -89,6 +88,16 @@ final class ServerLoop {
 
     ServerLimits limits() {
         return limits;
+    }
+
+    void drain() {
+        loop.submit(() -> List.copyOf(connections).forEach(ServerConnection::drain))
+                .awaitUninterruptibly();
+    }
+
+    boolean isEmpty() {
+        return Boolean.TRUE.equals(
+                loop.submit(connections::isEmpty).awaitUninterruptibly().getNow());
     }
 
     void close() {

@@ -18,12 +18,11 @@ public final class Tls {
     }
 
     public static SslContext forClient(SslContextBuilder trust, Protocol protocol) throws SSLException {
-        return build(
-                trust,
-                switch (protocol) {
-                    case HTTP_1_1 -> ApplicationProtocolNames.HTTP_1_1;
-                    case HTTP_2 -> ApplicationProtocolNames.HTTP_2;
-                });
+        return switch (protocol) {
+            case HTTP_1_1 -> build(trust, ApplicationProtocolNames.HTTP_1_1);
+            case HTTP_2 -> build(trust, ApplicationProtocolNames.HTTP_2);
+            case NEGOTIATED -> build(trust, ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+        };
     }
 
     private static SslContext build(SslContextBuilder builder, String... protocols) throws SSLException {

@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A server on a free port, whose targets choose how it answers, and a loop to call it from. */
 final class Fixture implements AutoCloseable {
-    static final ServerLimits STANDARD =
-            ServerLimits.standard(target -> target.equals("/upload") ? 8 << 20 : HttpServer.BODY_BYTES_MAX);
+    static final ServerLimits STANDARD = new ServerLimits(
+            32_768,
+            128 << 20,
+            30_000,
+            120_000,
+            target -> target.equals("/upload") ? 8 << 20 : HttpServer.BODY_BYTES_MAX);
 
     final EventLoopGroup serverLoops = EventLoops.create("test-server", 1);
     final EventLoop clientLoop = EventLoops.create("test-client", 1).next();
     final AtomicInteger handled = new AtomicInteger();
+    final AtomicInteger hurried = new AtomicInteger();
     final HttpServer server;
 
     private final List<Runnable> held = new ArrayList<>();
@@ -47,6 +52,11 @@ final class Fixture implements AutoCloseable {
             switch (request.target()) {
                 case "/never" -> {}
                 case "/hold" -> held.add(() -> respond.accept(echo));
+                case "/wait" ->
+                    ((Responder) respond).whenHurried(() -> {
+                        hurried.incrementAndGet();
+                        respond.accept(echo);
+                    });
                 case "/slow" -> loop.schedule(() -> respond.accept(echo), 200, TimeUnit.MILLISECONDS);
                 case "/large" -> respond.accept(new Response(200, Headers.NONE, new byte[3 << 20]));
                 case "/throw" -> throw new IllegalStateException("planted");

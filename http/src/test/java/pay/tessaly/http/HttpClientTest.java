@@ -3,13 +3,16 @@ package pay.tessaly.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,37 @@ class HttpClientTest {
 
     @AutoClose
     private final Fixture fixture = new Fixture();
+
+    @Test
+    void reachesAServerThatHasOnlyHttp1() throws IOException {
+        var plain = com.sun.net.httpserver.HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 500);
+        var paid = new AtomicInteger();
+        plain.createContext("/pay", exchange -> {
+            paid.incrementAndGet();
+            exchange.sendResponseHeaders(201, -1);
+            exchange.close();
+        });
+        plain.start();
+        try {
+            URI base = URI.create("http://127.0.0.1:" + plain.getAddress().getPort());
+            var client = new HttpClient(fixture.clientLoop, base, null, Protocol.NEGOTIATED);
+            assertThat(sendMany(client, 20, "/pay", 20_000))
+                    .allMatch(call -> call.join().status() == 201);
+            assertThat(paid).hasValue(20);
+        } finally {
+            plain.stop(0);
+        }
+    }
+
+    /** The name is in this module's own hosts file, and nothing listens at its first address. */
+    @Test
+    void triesEveryAddressOfAName() {
+        URI base = URI.create("http://two-addresses.test:" + fixture.server.port());
+        assertThat(fixture.post(new HttpClient(fixture.clientLoop, base, null), "/", BODY)
+                        .status())
+                .isEqualTo(200);
+    }
 
     @ParameterizedTest
     @EnumSource

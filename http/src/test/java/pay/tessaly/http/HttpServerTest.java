@@ -17,12 +17,15 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -112,6 +115,71 @@ class HttpServerTest {
     }
 
     @Test
+    void aLongPipelineWaitsInTheSocket() throws IOException {
+        // As objects, these requests would be far over the limit, and the connection would be closed.
+        try (var fixture = new Fixture(new ServerLimits(10, 200_000, 600_000, 600_000, _ -> 100), null);
+                Socket socket =
+                        fixture.socket("GET /slow HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(2000) + LAST)) {
+            assertThat(readToEnd(socket).split("200 OK")).hasSize(2003);
+        }
+    }
+
+    @Test
+    void unreadAnswersCountAgainstTheLimit() throws Exception {
+        try (var fixture = new Fixture(new ServerLimits(10, 1 << 20, 600_000, 600_000, _ -> 100), null);
+                Socket deaf = fixture.socket("GET /large HTTP/1.1\r\n\r\n".repeat(10) + LAST)) {
+            Thread.sleep(500);
+            assertThat(readToEnd(deaf)).doesNotContain("/last");
+        }
+    }
+
+    @Test
+    void aClientThatHalfClosesGetsEveryAnswer() throws IOException {
+        try (var fixture = new Fixture();
+                Socket socket =
+                        fixture.socket("GET /slow HTTP/1.1\r\n\r\n" + "GET /wait HTTP/1.1\r\n\r\n".repeat(40))) {
+            socket.shutdownOutput();
+            assertThat(readToEnd(socket).split("200 OK")).hasSize(42);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aWaitEndsWhenItsClientGoes(Protocol protocol) throws InterruptedException {
+        try (var fixture = new Fixture()) {
+            HttpClient client = fixture.client(protocol);
+            assertThat(fixture.post(client, "/", new byte[1]).status()).isEqualTo(200);
+            assertThat(fixture.send(client, Request.get("/wait", Headers.NONE), 200)
+                            .join()
+                            .status())
+                    .isZero();
+            while (fixture.hurried.get() == 0) {
+                Thread.sleep(10);
+            }
+            assertThat(fixture.hurried).hasValue(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void drainingAnswersWhatWasTakenAndTakesNoMore(Protocol protocol) throws InterruptedException {
+        try (var fixture = new Fixture()) {
+            HttpClient client = fixture.client(protocol);
+            var waiting = fixture.send(client, Request.get("/wait", Headers.NONE), 20_000);
+            var slow = fixture.send(client, Request.get("/slow", Headers.NONE), 20_000);
+            while (fixture.handled.get() < 2) {
+                Thread.sleep(10);
+            }
+            fixture.server.drain(Duration.ofMinutes(5));
+
+            assertThat(waiting.join().status()).isEqualTo(200);
+            assertThat(slow.join().status()).isEqualTo(200);
+            assertThat(fixture.post(client, "/", new byte[1]).status()).isZero();
+            assertThat(fixture.handled).hasValue(2);
+        }
+    }
+
+    @Test
     void namesAnAddressThatIsTaken() {
         try (var fixture = new Fixture()) {
             var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), fixture.server.port());
@@ -134,7 +202,7 @@ class HttpServerTest {
             for (Protocol protocol : Protocol.values()) {
                 var tls = Tls.forClient(SslContextBuilder.forClient().trustManager(trust), protocol);
                 var client = new HttpClient(fixture.clientLoop, base, tls, protocol);
-                checkWithJdkClient(jdkTls, base, protocol == Protocol.HTTP_2 ? Version.HTTP_2 : Version.HTTP_1_1);
+                checkWithJdkClient(jdkTls, base, protocol == Protocol.HTTP_1_1 ? Version.HTTP_1_1 : Version.HTTP_2);
                 assertThat(fixture.post(client, "/large", new byte[9]).body()).hasSize(3 << 20);
                 URI otherName = URI.create("https://localhost:" + fixture.server.port());
                 var misled = new HttpClient(fixture.clientLoop, otherName, tls, protocol);
