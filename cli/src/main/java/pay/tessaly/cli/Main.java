@@ -2,6 +2,7 @@ package pay.tessaly.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.http.Trust;
@@ -27,6 +28,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        requireReadable(arguments);
         trustAuthority();
         CommandLine tpay = new CommandLine(new Main());
         Commands.addTo(tpay, arguments.length == 0 ? "" : arguments[0]);
@@ -36,6 +38,15 @@ public final class Main {
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
                 .execute(arguments));
+    }
+
+    /** The JVM puts this character in place of bytes that the locale can't decode, and the text is then lost. */
+    private static void requireReadable(String[] arguments) {
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            System.err.println("tpay: an argument isn't text in this locale's encoding, "
+                    + System.getProperty("native.encoding") + "; set LC_ALL, as to C.UTF-8");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
     }
 
     private static void trustAuthority() {

@@ -6,6 +6,8 @@ import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.Security;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -49,15 +51,17 @@ public final class NodeCommand implements Callable<Integer> {
     private static final long LEAVE_STEP_NS = 100_000_000;
     private static final int MAX_LEAVE_STEPS = 50;
 
-    /** After its last shard is handed over: time for load balancers to notice, and for open requests to end. */
+    /** After its last shard is handed over: time for load balancers to notice. */
     private static final long LINGER_NS = 1_200_000_000;
+
+    private static final Duration DRAIN = Duration.ofSeconds(2);
 
     @Mixin
     private NodeOptions options;
 
     @Override
     public Integer call() throws InterruptedException {
-        Node node;
+        Running node;
         try {
             node = start();
         } catch (IllegalArgumentException | UncheckedIOException | Format.UnknownVersionException refusal) {
@@ -69,7 +73,12 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Node start() {
+    private record Running(Node node, HttpServer http) {}
+
+    private Running start() {
+        // The JVM would remember a name's address for 30 s, and that it has none for 10.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         ServerConfig config = options.config();
         Identity clients = options.towardsClients();
         Identity peers = options.towardsPeers();
@@ -94,7 +103,7 @@ public final class NodeCommand implements Callable<Integer> {
                 config,
                 host,
                 lane -> options.gateways.stream()
-                        .map(url -> endpoint(loops.get(lane), url, Protocol.HTTP_2))
+                        .map(url -> endpoint(loops.get(lane), url, Protocol.NEGOTIATED))
                         .toList(),
                 (lane, origin) -> new HttpReceiver(client(loops.get(lane), origin, Protocol.HTTP_1_1)),
                 SandboxRoutes.at(
@@ -108,7 +117,7 @@ public final class NodeCommand implements Callable<Integer> {
         acceptLossIfNamed(config.node().lossConsent(), host, server.node());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
-        HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
+        HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         server.node().start();
         Scheduling.lowerCompilersOnceWarm();
         LOG.info(
@@ -117,7 +126,7 @@ public final class NodeCommand implements Callable<Integer> {
                 options.http,
                 options.listen,
                 options.loops);
-        return server.node();
+        return new Running(server.node(), served);
     }
 
     private void acceptLossIfNamed(LossConsent consent, Host host, Node node) {
@@ -159,7 +168,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static void leave(Node node) {
+    private static void leave(Running running) {
+        Node node = running.node;
         LOG.info("handing over this node's shards before it stops");
         int stuckSteps = 0;
         while (stuckSteps < MAX_LEAVE_STEPS && !node.leave()) {
@@ -167,6 +177,7 @@ public final class NodeCommand implements Callable<Integer> {
             stuckSteps += node.hasPacedLeaving() ? 0 : 1;
         }
         LockSupport.parkNanos(LINGER_NS);
+        running.http.drain(DRAIN);
         // The C++ runtime's exit handlers would free RocksDB under the threads that still use it.
         Runtime.getRuntime().halt(0);
     }

@@ -60,6 +60,6 @@ final class Routes {
         routes.addAll(BreakRoutes.ALL);
         routes.addAll(new WebhookRoutes(config.seal()).routes());
         routes.add(OpenApi.route(routes));
-        return List.copyOf(routes);
+        return routes.stream().map(OpenApi::strict).toList();
     }
 }

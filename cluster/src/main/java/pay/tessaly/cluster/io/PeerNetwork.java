@@ -25,13 +25,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -155,7 +158,7 @@ public final class PeerNetwork implements Network {
         InetSocketAddress peer = parse(address);
         // Netty's own look-up would block the loop for as long as the name server takes.
         Thread.startVirtualThread(() -> {
-            InetSocketAddress found = new InetSocketAddress(peer.getHostString(), peer.getPort());
+            InetSocketAddress found = resolve(peer);
             loops.get(loop).execute(() -> {
                 if (found.isUnresolved()) {
                     redialLater(loop, address);
@@ -165,6 +168,16 @@ public final class PeerNetwork implements Network {
             });
         });
         return link;
+    }
+
+    /** Any of the name's addresses, so that redialling comes to one that works. */
+    private static InetSocketAddress resolve(InetSocketAddress peer) {
+        try {
+            InetAddress[] all = InetAddress.getAllByName(peer.getHostString());
+            return new InetSocketAddress(all[ThreadLocalRandom.current().nextInt(all.length)], peer.getPort());
+        } catch (UnknownHostException _) {
+            return peer;
+        }
     }
 
     private void connect(int loop, String address, InetSocketAddress found, Link link) {

@@ -1,9 +1,12 @@
 package pay.tessaly.server.api;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
 import pay.tessaly.server.access.ApiKey;
 import pay.tessaly.server.access.Keyring;
 import pay.tessaly.server.access.Scope;
@@ -11,6 +14,8 @@ import pay.tessaly.server.metrics.Meters;
 
 /** Finds a request's route, checks its key, and runs it. */
 public final class Api {
+    private static final Set<String> PROBED = Set.of("/", "/readyz", "/healthz");
+
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;
@@ -29,9 +34,17 @@ public final class Api {
         Door door = new Door(queues, lane.loop().nowMs());
         Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(lane, request, respond, log, door);
+            Exchange exchange = new Exchange(lane, asProbe(request), respond, log, door);
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
+    }
+
+    /** HAProxy checks health with OPTIONS, and with {@code OPTIONS /} unless it is given a path. */
+    private static Request asProbe(Request request) {
+        if (!request.method().equals("OPTIONS") || !PROBED.contains(request.target())) {
+            return request;
+        }
+        return Request.get(request.target().equals("/") ? "/readyz" : request.target(), request.headers());
     }
 
     private void handle(Exchange exchange, Route route, Keyring keys) {
@@ -49,22 +62,27 @@ public final class Api {
     }
 
     private static Route find(Exchange exchange, List<RequestLog.Counted> templates, Keyring keys) {
-        boolean pathExists = false;
+        String method = exchange.isRead() ? "GET" : exchange.request().method();
+        Set<String> allowed = Set.of();
         for (RequestLog.Counted template : templates) {
             if (exchange.target().matches(template.segments())) {
-                if (template.route().method().equals(exchange.request().method())) {
+                if (template.route().method().equals(method)) {
                     exchange.routed(template);
                     return template.route();
                 }
-                pathExists = true;
+                allowed = new TreeSet<>(allowed);
+                allowed.addAll(
+                        template.route().method().equals("GET")
+                                ? List.of("GET", "HEAD")
+                                : List.of(template.route().method()));
             }
         }
         if (exchange.request().target().startsWith("/v1/")) {
             authenticate(exchange, keys);
         }
-        throw pathExists
-                ? new Problem(405, "method_not_allowed", "this path doesn't take that method")
-                : Problem.notFound("there is no such call");
+        throw allowed.isEmpty()
+                ? Problem.notFound("there is no such call")
+                : Problem.methodNotAllowed(String.join(", ", allowed));
     }
 
     private static ApiKey authenticate(Exchange exchange, Keyring keys) {

@@ -19,6 +19,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
+import pay.tessaly.http.Responder;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.access.ApiKey;
@@ -34,7 +35,6 @@ public final class Exchange {
     private static final int MAX_SETTING_POLLS = 200;
 
     private final Lane lane;
-    private final Request request;
     private final Consumer<Response> respond;
     private final Target target;
     private final RequestLog log;
@@ -43,6 +43,7 @@ public final class Exchange {
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
     private boolean isNewWork;
+    private Request request;
     private boolean answered;
 
     Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log, Door door) {
@@ -98,7 +99,7 @@ public final class Exchange {
     }
 
     public boolean isRead() {
-        return request.method().equals("GET");
+        return request.method().equals("GET") || request.method().equals("HEAD");
     }
 
     /** A segment of the path that must be an id. Nothing can have been saved under a bad one. */
@@ -111,7 +112,32 @@ public final class Exchange {
     }
 
     public Fields body(Set<String> known) {
+        String encoding = request.headers().get("content-encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw new Problem(415, "unsupported_encoding", "the body must be sent without a Content-Encoding");
+        }
         return Fields.parse(request.body(), known);
+    }
+
+    /**
+     * The answer will be held back for long, so the request's body and headers are let go.
+     *
+     * @param hurry answers at once, when the client has gone or the node is stopping
+     */
+    void hold(Runnable hurry) {
+        String trace = request.headers().get("traceparent");
+        request = new Request(
+                request.method(),
+                request.target(),
+                trace == null ? Headers.NONE : Headers.of("traceparent", trace),
+                new byte[0]);
+        if (respond instanceof Responder responder) {
+            responder.whenHurried(() -> run(hurry));
+        }
+    }
+
+    boolean isAnswered() {
+        return answered;
     }
 
     /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */

@@ -10,7 +10,6 @@ import tools.jackson.databind.JsonNode;
 
 /** A JSON object from a client. Each getter checks its field, and names it if it is wrong. */
 public final class Fields {
-    private static final int MAX_SHOWN_CHARS = 64;
 
     private final JsonNode object;
     private final String prefix;
@@ -24,10 +23,7 @@ public final class Fields {
         }
         for (String name : object.propertyNames()) {
             if (!known.contains(name)) {
-                throw new Problem(
-                        422,
-                        "unknown_field",
-                        prefix + name.substring(0, Math.min(name.length(), MAX_SHOWN_CHARS)) + " is not a known field");
+                throw Problem.unknown(prefix + name, "field");
             }
         }
     }

@@ -93,10 +93,6 @@ public final class PaymentRoutes {
     }
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
-        if (exchange.request().body().length > 0) {
-            // A client that sends an amount expects a partial capture, and mustn't get a whole one.
-            exchange.body(Set.of());
-        }
         checkout(exchange).write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
     }
 

@@ -13,6 +13,9 @@ public final class Problem extends RuntimeException {
     private static final Headers RETRIABLE = Headers.of("content-type", TYPE, "retry-after", "1");
     private static final Headers CHALLENGE = Headers.of("content-type", TYPE, "www-authenticate", "Bearer");
 
+    private static final int MAX_SHOWN_CHARS = 80;
+
+    private Headers headers;
     private final int status;
     private final String code;
 
@@ -20,10 +23,23 @@ public final class Problem extends RuntimeException {
         super(detail, null, false, false);
         this.status = status;
         this.code = code;
+        headers = isRetriable() ? RETRIABLE : status == 401 ? CHALLENGE : FINAL;
     }
 
     public static Problem invalid(String field, String rule) {
         return new Problem(422, "invalid_field", field + ' ' + rule);
+    }
+
+    /** @param what a field or a query parameter */
+    static Problem unknown(String name, String what) {
+        String shown = name.substring(0, Math.min(name.length(), MAX_SHOWN_CHARS));
+        return new Problem(422, "unknown_field", shown + " is not a known " + what);
+    }
+
+    static Problem methodNotAllowed(String allowed) {
+        Problem problem = new Problem(405, "method_not_allowed", "this path takes only " + allowed);
+        problem.headers = Headers.of("content-type", TYPE, "allow", allowed);
+        return problem;
     }
 
     public static Problem notFound(String detail) {
@@ -76,10 +92,9 @@ public final class Problem extends RuntimeException {
 
     Response toResponse() {
         boolean retriable = isRetriable();
-        Headers headers = status == 401 ? CHALLENGE : FINAL;
         return new Response(
                 status,
-                retriable ? RETRIABLE : headers,
+                headers,
                 Json.object(json -> json.writeNumberProperty("status", status)
                         .writeStringProperty("code", code)
                         .writeStringProperty("detail", getMessage())

@@ -1,8 +1,11 @@
 package pay.tessaly.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -32,6 +35,8 @@ final class SagaCall<S extends Saga> {
     private final BiConsumer<S, JsonGenerator> view;
     private final Query.Until until;
     private final long deadlineMs;
+    /** Null until the wait begins. */
+    private @Nullable S latest;
 
     SagaCall(
             Exchange exchange,
@@ -96,6 +101,13 @@ final class SagaCall<S extends Saga> {
             show(saga);
             return;
         }
+        if (exchange.isAnswered()) {
+            return;
+        }
+        if (latest == null) {
+            exchange.hold(() -> show(requireNonNull(latest)));
+        }
+        latest = saga;
         long holdMs = Math.clamp(deadlineMs - lane.loop().nowMs(), 1, MAX_HOLD_MS);
         lane.router()
                 .read(

@@ -3,6 +3,7 @@ package pay.tessaly.server.api;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +39,27 @@ public final class Target {
     }
 
     public @Nullable String parameter(String name) {
+        List<String> values = parameters().get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    /** Refuses a parameter that the call would ignore: one that it doesn't take, or a second value. */
+    public void requireOnly(Set<String> known) {
+        parameters().forEach((name, values) -> {
+            if (!known.contains(name)) {
+                throw Problem.unknown(name, "query parameter");
+            }
+            if (values.size() > 1) {
+                throw Problem.invalid(name, "is given more than once");
+            }
+        });
+    }
+
+    private Map<String, List<String>> parameters() {
         if (parameters == null) {
             parameters = decoded(() -> new QueryStringDecoder(raw).parameters());
         }
-        List<String> values = parameters.get(name);
-        return values == null ? null : values.getLast();
+        return parameters;
     }
 
     public int whole(String name, int min, int max, int fallback) {

@@ -10,6 +10,7 @@ import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.api.Problem;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.api.Route.Access;
 import pay.tessaly.server.json.Json;
@@ -43,6 +44,10 @@ public record HoldRoutes(boolean forAll) {
     private void write(Exchange exchange, FinanceCommand command) {
         Ledgers.write(exchange, shard(exchange), command, answer -> {
             Hold hold = Hold.read(answer);
+            if (hold.released() && command instanceof FinanceCommand.PlaceHold) {
+                throw new Problem(
+                        409, "already_released", "the hold with this id was released; a new one needs a new id");
+            }
             if (forAll) {
                 copyToAll(exchange, hold);
             } else {

@@ -126,7 +126,14 @@ public final class RunRoutes {
     }
 
     private static void writeSchedule(Exchange exchange, FinanceCommand command) {
-        Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> showSchedule(exchange, answer));
+        Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
+            if (command instanceof FinanceCommand.AddSchedule
+                    && Schedule.read(answer.fork()).stopped()) {
+                throw new Problem(
+                        409, "already_stopped", "the schedule with this id was stopped; a new one needs a new id");
+            }
+            showSchedule(exchange, answer);
+        });
     }
 
     private static void readSchedule(Exchange exchange) {

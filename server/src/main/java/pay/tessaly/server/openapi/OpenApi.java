@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -57,6 +58,34 @@ public final class OpenApi {
                 all.stream().map(OpenApi::nameOf).toList(),
                 _ -> new Response(200, Headers.JSON, document(all).toString().getBytes(UTF_8)));
         return new Route(self.method(), self.path(), self.access(), exchange -> exchange.respond(response));
+    }
+
+    /**
+     * The route, refusing any query parameter or body that its description doesn't have. A client that sends an amount
+     * with a capture, or a date with a balance, must not get the whole hold or today's figure.
+     */
+    public static Route strict(Route route) {
+        if (!route.path().startsWith("/v1/") || route.access() == Route.Access.GATEWAY) {
+            return route;
+        }
+        JsonNode call = CALLS.path(nameOf(route));
+        Set<String> parameters = Stream.concat(
+                        call.path("query").valueStream(),
+                        call.path("parameters")
+                                .valueStream()
+                                .filter(parameter ->
+                                        parameter.path("in").asString().equals("query"))
+                                .map(parameter -> parameter.path("name")))
+                .map(JsonNode::asString)
+                .collect(Collectors.toSet());
+        boolean takesBody = call.has("body");
+        return new Route(route.method(), route.path(), route.access(), exchange -> {
+            exchange.target().requireOnly(parameters);
+            if (!takesBody && exchange.request().body().length > 0) {
+                exchange.body(Set.of());
+            }
+            route.handler().accept(exchange);
+        });
     }
 
     /** Each call that the files describe, as its method and path. */

@@ -14,13 +14,13 @@ calls:
     operationId: captureCheckout
     summary: Take the money that a manual checkout holds
     description: It can be repeated. A first capture after compensation is decided gets 409.
-    query: [wait]
+    query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
   POST /v1/checkouts/{id}/cancel:
     operationId: cancelCheckout
     summary: Undo a checkout
     description: It can be repeated. Once completion is decided it gets 409; refund the checkout instead.
-    query: [wait]
+    query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
   PUT /v1/checkouts/{checkout}/refunds/{id}:
     operationId: createRefund
