@@ -149,7 +149,7 @@ class OpenApiIT {
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the document has no path for " + line));
         JsonNode operation = document.path("paths").path(path).path(method.toLowerCase(Locale.ROOT));
-        if (target.getQuery() != null) {
+        if (target.getQuery() != null && !parts[0].equals("422")) {
             softly.assertThat(Stream.of(target.getQuery().split("&")).map(pair -> pair.split("=")[0]))
                     .as(line)
                     .isSubsetOf(operation

@@ -32,7 +32,7 @@ public final class GeneratedClientTour {
 
         order.capture(Capture.MANUAL);
         System.out.println("manual " + payments.createCheckout("gen-2", order, WAIT, "authorized").getStatus());
-        Checkout canceled = payments.cancelCheckout("gen-2", WAIT);
+        Checkout canceled = payments.cancelCheckout("gen-2", WAIT, null);
         System.out.println("cancel " + canceled.getStatus() + " " + canceled.getReason());
         try {
             payments.createCheckout("gen-1", order, null, null);
