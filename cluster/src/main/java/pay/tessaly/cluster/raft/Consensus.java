@@ -14,6 +14,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Invariant;
@@ -38,13 +40,10 @@ import pay.tessaly.cluster.store.ShardLog;
  * and a commit still means two synced copies.
  */
 public final class Consensus {
-    private static final long HEARTBEAT_TIMEOUT_MS = 800;
+    static final long HEARTBEAT_TIMEOUT_MS = 800;
 
     /** A follower helps elect nobody for the heartbeat timeout after it last heard its leader. The rest is slack. */
     public static final long LEASE_MS = 600;
-
-    /** How much later each slot in the line of succession stands for election. */
-    private static final long TURN_MS = 250;
 
     /** The leader steps back one entry a round trip. A follower that still fails after this long copies the state. */
     private static final long MAX_FAILING_MS = 300;
@@ -84,9 +83,8 @@ public final class Consensus {
     private final RaftNode node;
     private final long startedMs;
     private final Followers followers;
-    private int lastLeader = Shard.NO_SLOT;
-    private long leaderSeenMs;
-    private boolean hadLeader;
+    private final ElectionTimer elections;
+    private final Patience patience;
     private boolean isTakingAnswer;
     private long appendedMs;
     private long followedMs;
@@ -101,8 +99,9 @@ public final class Consensus {
         startedMs = loop.nowMs();
         appendedMs = startedMs;
         followedMs = startedMs;
-        leaderSeenMs = startedMs + LEASE_MS;
-        tasks = new Tasks(loop);
+        elections = new ElectionTimer(slot, loop, log);
+        patience = new Patience(loop, this::vouchForFollowers);
+        tasks = new Tasks(loop, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
         followers = new Followers(slot);
         kept = new KeptBatches(log.segmentBytes());
         LogAdapter store = new LogAdapter(log);
@@ -133,7 +132,7 @@ public final class Consensus {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
-                .setLeaderElectionTimeoutMillis(150 * Tasks.SPEED_UP)
+                .setLeaderElectionTimeoutMillis(ElectionTimer.TIMEOUT_MS * Tasks.SPEED_UP)
                 .setMaxPendingLogEntryCount(1000)
                 .setAppendEntriesRequestBatchSize(ENTRIES_AN_APPEND)
                 .setCommitCountToTakeSnapshot(trimEvery)
@@ -148,6 +147,8 @@ public final class Consensus {
 
     public void stop() {
         tasks.stop();
+        elections.stop();
+        patience.end();
     }
 
     /** The slot that leads as far as this replica knows, or {@link Shard#NO_SLOT}. */
@@ -172,6 +173,7 @@ public final class Consensus {
 
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
     public void replicate(byte[] batch) {
+        patience.onProposed();
         node.replicate(new KeptBatches.Payload(batch));
     }
 
@@ -207,6 +209,10 @@ public final class Consensus {
                 node.handle(request);
             }
             case AppendEntriesSuccessResponse response -> log.whenDurable(() -> onAppended(from, response));
+            case AppendEntriesFailureResponse response -> {
+                followers.answered(from, loop.nowMs());
+                node.handle(response);
+            }
             case InstallSnapshotRequest request -> onSnapshot(from, request);
             case PreVoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
@@ -217,7 +223,7 @@ public final class Consensus {
             // renewed.
             case PreVoteResponse response
             when response.isGranted() -> {
-                if (loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS) {
+                if (loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS && !elections.defersToCandidate()) {
                     handleIfMayElect(response, log.last());
                 }
             }
@@ -225,6 +231,11 @@ public final class Consensus {
             case PreVoteResponse response
             when response.getTerm() > log.term() + 1 ->
                 node.handle(Messages.vote(self, response.getTerm(), LogPosition.EMPTY, false));
+            case VoteResponse response
+            when !response.isGranted() -> {
+                elections.onVoteRefused(response.getTerm());
+                node.handle(response);
+            }
             default -> node.handle(message);
         }
     }
@@ -236,7 +247,21 @@ public final class Consensus {
         }
     }
 
+    private void askForVotes() {
+        others().forEach(other -> send(other, Messages.vote(self, log.term(), log.last(), true)));
+    }
+
+    private void vouchForFollowers(long heardWithinMs) {
+        others().filter(other -> followers.silentForMs(other, loop.nowMs()) < heardWithinMs)
+                .forEach(other -> node.handle(Messages.signOfLife(Slot.ALL.get(other), log.term())));
+    }
+
+    private IntStream others() {
+        return IntStream.range(0, Slot.ALL.size()).filter(other -> other != slot);
+    }
+
     private void onAppended(int from, AppendEntriesSuccessResponse response) {
+        followers.answered(from, loop.nowMs());
         if (response.getTerm() == log.term()) {
             followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
         }
@@ -269,15 +294,15 @@ public final class Consensus {
             return;
         }
         if (leader() != Shard.NO_SLOT) {
-            lastLeader = leader();
             appendedMs = loop.nowMs();
             followers.startListening(loop.nowMs());
         }
-        // A candidate that can't win raises the term again and again. That mustn't put off the turns of those that can.
-        if (hadLeader) {
-            leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
+        if (isLeader()) {
+            patience.onElected(elections.tookMs());
+        } else {
+            patience.end();
         }
-        hadLeader = leader() != Shard.NO_SLOT;
+        elections.onRoleChange(leader());
         owner.leaderChanged();
     }
 
@@ -301,7 +326,13 @@ public final class Consensus {
             case AppendEntriesRequest request when onlyTellsOfCommit(request) -> {}
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
             case InstallSnapshotResponse _ -> {}
-            case PreVoteRequest _ when !isMyTurn() -> {}
+            case PreVoteRequest _ when !elections.isMyTurn(owner.succession()) -> {}
+            case VoteResponse response
+            when response.isGranted() ->
+                log.whenDurable(() -> {
+                    elections.onVoteGranted(response.getTerm());
+                    send.run();
+                });
             default -> log.whenDurable(send);
         }
         if (message instanceof AppendEntriesSuccessResponse) {
@@ -333,15 +364,9 @@ public final class Consensus {
                 item.position().index() == index && item.batch() == payload.bytes(),
                 "the library's log is the stored one");
         kept.applied(item.position(), payload, isLeader() ? followers.unneededUpTo(loop.nowMs()) : index);
+        elections.onCommit();
+        patience.onCommit();
         owner.apply(item);
-    }
-
-    private boolean isMyTurn() {
-        long ahead = owner.succession().stream()
-                .takeWhile(other -> other != slot)
-                .filter(other -> other != lastLeader)
-                .count();
-        return loop.nowMs() - leaderSeenMs >= ahead * TURN_MS;
     }
 
     private void guarded(Runnable callback) {

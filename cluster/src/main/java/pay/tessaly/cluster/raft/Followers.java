@@ -12,18 +12,35 @@ final class Followers {
     private final long[] acknowledged = new long[Shard.SLOTS];
     private final long[] acknowledgedMs = new long[Shard.SLOTS];
     private final long[] spokeMs = new long[Shard.SLOTS];
+    private final long[] answeredMs = new long[Shard.SLOTS];
+    private long listeningSinceMs;
 
     Followers(int ownSlot) {
         this.ownSlot = ownSlot;
+        Arrays.fill(answeredMs, Long.MIN_VALUE);
     }
 
     /** Followers don't speak to each other, so a new leader must not take their silence so far for absence. */
     void startListening(long nowMs) {
         Arrays.fill(spokeMs, nowMs);
+        listeningSinceMs = nowMs;
     }
 
     void spoke(int slot, long nowMs) {
         spokeMs[slot] = nowMs;
+    }
+
+    /** It has answered an append, with yes or no, so letters pass both ways. */
+    void answered(int slot, long nowMs) {
+        answeredMs[slot] = nowMs;
+    }
+
+    boolean hasAnsweredSince(int slot, long sinceMs) {
+        return answeredMs[slot] >= sinceMs;
+    }
+
+    long silentForMs(int slot, long nowMs) {
+        return nowMs - Math.max(answeredMs[slot], listeningSinceMs);
     }
 
     void acknowledged(int slot, long index, long nowMs) {

@@ -158,6 +158,26 @@ final class Messages {
                 .build();
     }
 
+    /** The same request as a bare heartbeat. */
+    static RaftMessage withoutEntries(AppendEntriesRequest request) {
+        return MODELS.createAppendEntriesRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(request.getSender())
+                .setTerm(request.getTerm())
+                .setPreviousLogTerm(request.getPreviousLogTerm())
+                .setPreviousLogIndex(request.getPreviousLogIndex())
+                .setCommitIndex(request.getCommitIndex())
+                .setQuerySequenceNumber(request.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+                .setLogEntries(List.of())
+                .build();
+    }
+
+    /** An answer that tells a leader only that the follower is there: it matches no index, query or request. */
+    static RaftMessage signOfLife(RaftEndpoint from, int term) {
+        return notAppended(from, term, 0, -1, -1);
+    }
+
     static RaftMessage appended(RaftEndpoint from, int term, long lastIndex, long query, long flow) {
         return MODELS.createAppendEntriesSuccessResponseBuilder()
                 .setGroupId(GROUP)

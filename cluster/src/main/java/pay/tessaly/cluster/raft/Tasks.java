@@ -1,12 +1,14 @@
 package pay.tessaly.cluster.raft;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import pay.tessaly.cluster.host.Loop;
 
 /** Runs MicroRaft's tasks on a loop, with a clock ten times as fast, because its heartbeats are set in whole seconds. */
@@ -17,13 +19,16 @@ final class Tasks extends Clock implements RaftNodeExecutor {
     private static final long FIRST_MS = 1_000_000;
 
     private final Loop loop;
+    private final Consumer<Runnable> electionTimeouts;
     private final long startedMs;
     private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
     private boolean running;
     private boolean stopped;
 
-    Tasks(Loop loop) {
+    /** @param electionTimeouts is given the task that starts a candidate's next term, and decides when that is due */
+    Tasks(Loop loop, Consumer<Runnable> electionTimeouts) {
         this.loop = loop;
+        this.electionTimeouts = electionTimeouts;
         startedMs = loop.nowMs();
     }
 
@@ -51,9 +56,13 @@ final class Tasks extends Clock implements RaftNodeExecutor {
         execute(task);
     }
 
-    /** The jitter keeps two candidates from splitting the vote again and again. */
+    /** The jitter keeps two replicas from standing at the same moment again and again. */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof LeaderElectionTimeoutTask) {
+            electionTimeouts.accept(() -> execute(task));
+            return;
+        }
         long delayMs = unit.toMillis(delay) / SPEED_UP;
         loop.schedule(delayMs + loop.random().nextLong(delayMs / 4 + 1), () -> execute(task));
     }

@@ -1,0 +1,128 @@
+package pay.tessaly.cluster.raft;
+
+import java.util.List;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * Decides when one replica stands for election, and when it gives a term up. No safety rests on it.
+ *
+ * <p>An election takes two fsyncs and a round trip, so any fixed timeout is too short for some machines, and they then
+ * never elect anybody. Here silence ends no term: a candidate asks again. Only a refusal does, after a timeout that
+ * doubles with each term in which nothing commits.
+ */
+final class ElectionTimer {
+    static final long TIMEOUT_MS = 150;
+    private static final int MAX_DOUBLINGS = 5;
+
+    /** How much later each slot in the line of succession stands for election. */
+    private static final long TURN_MS = 250;
+
+    private final int slot;
+    private final Loop loop;
+    private final ShardLog log;
+    private int term;
+    private int termsWithoutCommit;
+    private int lastLeader = Shard.NO_SLOT;
+    private boolean hasLeader;
+    private long leaderSeenMs;
+    private int votedInTerm;
+    private long deferUntilMs;
+    private int standsInTerm;
+    private long stoodMs;
+    private boolean refused;
+
+    ElectionTimer(int slot, Loop loop, ShardLog log) {
+        this.slot = slot;
+        this.loop = loop;
+        this.log = log;
+        term = log.term();
+        deferUntilMs = loop.nowMs();
+        leaderSeenMs = loop.nowMs() + Consensus.LEASE_MS;
+    }
+
+    void onRoleChange(int leader) {
+        if (log.term() > term) {
+            term = log.term();
+            termsWithoutCommit++;
+        }
+        if (leader != Shard.NO_SLOT) {
+            lastLeader = leader;
+            standsInTerm = 0;
+        }
+        // A candidate that can't win raises the term again and again. That mustn't put off the turns of those that can.
+        if (hasLeader) {
+            leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
+        }
+        hasLeader = leader != Shard.NO_SLOT;
+    }
+
+    void onCommit() {
+        termsWithoutCommit = 0;
+    }
+
+    /** A vote has just left. Its candidate gets time to win, but only once, since it may never hear the answer. */
+    void onVoteGranted(int inTerm) {
+        if (inTerm > votedInTerm) {
+            votedInTerm = inTerm;
+            deferUntilMs = loop.nowMs() + timeoutMs();
+        }
+    }
+
+    void onVoteRefused(int inTerm) {
+        refused |= inTerm == standsInTerm;
+    }
+
+    boolean defersToCandidate() {
+        return loop.nowMs() < deferUntilMs;
+    }
+
+    boolean isMyTurn(List<Integer> succession) {
+        long ahead = succession.stream()
+                .takeWhile(other -> other != slot)
+                .filter(other -> other != lastLeader)
+                .count();
+        return loop.nowMs() - leaderSeenMs >= ahead * TURN_MS;
+    }
+
+    /** This replica has just become a candidate. Its time runs from when its requests can leave. */
+    void onCandidacy(Runnable askAgain, Runnable startNextTerm) {
+        int candidacy = log.term();
+        standsInTerm = candidacy;
+        stoodMs = loop.nowMs();
+        refused = false;
+        log.whenDurable(() -> {
+            long timeoutMs = timeoutMs();
+            watch(candidacy, loop.nowMs() + timeoutMs + loop.random().nextLong(timeoutMs / 2), askAgain, startNextTerm);
+        });
+    }
+
+    private void watch(int candidacy, long deadlineMs, Runnable askAgain, Runnable startNextTerm) {
+        long leftMs = deadlineMs - loop.nowMs();
+        loop.schedule(leftMs > 0 ? Math.min(leftMs, 2 * TIMEOUT_MS) : 2 * TIMEOUT_MS, () -> {
+            if (standsInTerm != candidacy || log.term() != candidacy) {
+                return;
+            }
+            if (refused && loop.nowMs() >= deadlineMs) {
+                startNextTerm.run();
+            } else {
+                askAgain.run();
+                watch(candidacy, deadlineMs, askAgain, startNextTerm);
+            }
+        });
+    }
+
+    void stop() {
+        standsInTerm = 0;
+    }
+
+    /** For a new leader: how long its election took. */
+    long tookMs() {
+        return loop.nowMs() - stoodMs;
+    }
+
+    private long timeoutMs() {
+        return TIMEOUT_MS << Math.clamp(termsWithoutCommit - 1, 0, MAX_DOUBLINGS);
+    }
+}

@@ -1,0 +1,62 @@
+package pay.tessaly.cluster.raft;
+
+import java.util.function.LongConsumer;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * Lets a leader wait longer for its followers while everything is slow. A leader that hears nothing for the heartbeat
+ * timeout steps down, and where a commit takes longer than that, each would do so before its first. So one whose
+ * election was slow allows for that, until a commit is quick. The lease is no longer for it.
+ */
+final class Patience {
+    private static final long SLOW_ELECTION_MS = Consensus.HEARTBEAT_TIMEOUT_MS / 2;
+    private static final long QUICK_COMMIT_MS = Consensus.HEARTBEAT_TIMEOUT_MS / 8;
+    private static final long MAX_EXTRA_MS = 10_000;
+    private static final long RENEW_MS = 100;
+
+    private final Loop loop;
+    private final LongConsumer vouchForHeardWithinMs;
+    private long extraMs;
+    private long proposedMs;
+    private boolean renewing;
+
+    Patience(Loop loop, LongConsumer vouchForHeardWithinMs) {
+        this.loop = loop;
+        this.vouchForHeardWithinMs = vouchForHeardWithinMs;
+    }
+
+    void onElected(long tookMs) {
+        extraMs = tookMs > SLOW_ELECTION_MS ? Math.min(2 * tookMs, MAX_EXTRA_MS) : 0;
+        onProposed();
+        renewLater();
+    }
+
+    void onProposed() {
+        if (extraMs > 0) {
+            proposedMs = loop.nowMs();
+        }
+    }
+
+    void onCommit() {
+        if (extraMs > 0 && loop.nowMs() - proposedMs < QUICK_COMMIT_MS) {
+            end();
+        }
+    }
+
+    void end() {
+        extraMs = 0;
+    }
+
+    private void renewLater() {
+        if (extraMs > 0 && !renewing) {
+            renewing = true;
+            loop.schedule(RENEW_MS, () -> {
+                renewing = false;
+                if (extraMs > 0) {
+                    vouchForHeardWithinMs.accept(extraMs);
+                    renewLater();
+                }
+            });
+        }
+    }
+}
