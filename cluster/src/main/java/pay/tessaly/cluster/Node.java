@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.Replicas;
+import pay.tessaly.cluster.route.Inbox;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.route.Mail;
 import pay.tessaly.cluster.route.Malformed;
@@ -46,6 +48,7 @@ public final class Node {
     private final Member self;
     private final View view = new View();
     private final List<Lane> lanes = new ArrayList<>();
+    private final List<Inbox> inboxes = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
     private final Storage storage;
@@ -57,6 +60,7 @@ public final class Node {
     /** A shard keeps its lane for as long as the node runs. */
     private final Map<Integer, Integer> laneOfShard = new ConcurrentHashMap<>();
 
+    private Consumer<Letter> letterObserver = _ -> {};
     private volatile boolean caughtUp;
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
@@ -71,7 +75,9 @@ public final class Node {
                     host.network().send(index, address, packet);
                 }
             });
-            lanes.add(new Lane(index, loop, mail, new Router(index, loop, mail, view), view));
+            Lane lane = new Lane(index, loop, mail, new Router(index, loop, mail, view), view);
+            lanes.add(lane);
+            inboxes.add(new Inbox(loop, lane.router(), (from, letter) -> deliver(lane, from, letter)));
         }
         membership = new Membership(lanes.getFirst(), config, host, departure::hasBegun, this::place);
         survey = new Survey(lanes.getFirst(), self.name());
@@ -167,7 +173,8 @@ public final class Node {
         for (Lane lane : lanes) {
             List<Letter> letters = byLane.get(lane.index());
             if (!letters.isEmpty()) {
-                lane.loop().execute(() -> letters.forEach(letter -> deliver(lane, from, letter)));
+                Inbox inbox = inboxes.get(lane.index());
+                lane.loop().execute(() -> inbox.accept(from, letters));
             }
         }
     }
@@ -180,20 +187,17 @@ public final class Node {
         };
     }
 
-    /** A letter is decoded before it changes anything, so dropping a bad one is like losing it, which every sender survives. */
-    private void deliver(Lane lane, String from, Letter letter) {
-        try {
-            handOver(lane, from, letter);
-        } catch (MalformedException wrong) {
-            Malformed.dropped("a letter from " + from, wrong);
-        }
+    /** The observer sees each letter on its lane, just before it is delivered. It must be set before {@link #start}. */
+    public void observeLetters(Consumer<Letter> observer) {
+        letterObserver = observer;
     }
 
-    private void handOver(Lane lane, String from, Letter letter) {
+    private void deliver(Lane lane, String from, Letter letter) {
+        letterObserver.accept(letter);
         switch (letter.type()) {
             case GOSSIP -> membership.receive(from, letter.body());
             case SURVEY -> survey.receive(from, letter.body());
-            case ANSWER -> lane.router().onAnswer(letter.body());
+            case ANSWER -> lane.router().onAnswer(from, letter.body());
             case WRITE, READ, FETCH, PEER -> replicas.get(lane.index()).deliver(from, letter);
         }
     }

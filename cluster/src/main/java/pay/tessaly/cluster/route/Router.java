@@ -1,7 +1,9 @@
 package pay.tessaly.cluster.route;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -14,16 +16,15 @@ import pay.tessaly.cluster.placement.Shard;
 /**
  * Calls a shard's leader from one lane, and follows it when it changes. Every command is idempotent, so a call may be
  * sent again while an earlier copy is still about. Each call is answered exactly once, later, on the lane.
+ *
+ * <p>Lateness alone never repeats a call, since that would add load to a shard because it has too much. A call is sent
+ * again if the leader has changed, if a later one has overtaken it, or as its {@link Circuit}'s probe.
  */
 public final class Router {
     /** Under the five seconds after which clients give up. */
-    private static final long DEADLINE_MS = 4000;
+    static final long DEADLINE_MS = 4000;
 
-    private static final long RESEND_MS = 1000;
-
-    /** For a slot that has just let a call time out. Its peers may name it as leader until they time out too. */
-    private static final long SILENT_RESEND_MS = 250;
-
+    private static final long OVERDUE_MS = 1000;
     private static final long SWEEP_MS = 20;
 
     /** An election takes less. After this long without a leader, calls are refused at once. */
@@ -32,47 +33,19 @@ public final class Router {
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;
 
-    private static final class Call {
-        final long id;
-        final Letter.Type type;
-        final int shard;
-        final byte[] body;
-        final long holdMs;
-        final long deadlineMs;
-        final Consumer<Answer> reply;
-        Predicate<Answer.Ok> turnedDown = _ -> false;
-        int slot = Shard.NO_SLOT;
-        long resendAtMs;
-        int sends;
-
-        /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */
-        int undecided;
-
-        Call(long id, Letter.Type type, int shard, byte[] body, long holdMs, long nowMs, Consumer<Answer> reply) {
-            this.id = id;
-            this.type = type;
-            this.shard = shard;
-            this.body = body;
-            this.holdMs = holdMs;
-            this.deadlineMs = nowMs + holdMs + DEADLINE_MS;
-            this.reply = reply;
-        }
-    }
-
-    private record Silence(int slot, long untilMs) {}
-
     private final int lane;
     private final Loop loop;
     private final Mail mail;
     private final View view;
     private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> leaderlessSinceMs = new HashMap<>();
-    private final Map<Integer, Silence> silences = new HashMap<>();
 
     /** Starts anywhere, so that an answer meant for this node's last run matches no call of this one. */
     private long nextId;
 
     private boolean sweeping;
+    private boolean releasing;
 
     public Router(int lane, Loop loop, Mail mail, View view) {
         this.lane = lane;
@@ -84,7 +57,7 @@ public final class Router {
 
     /** Commits a command. The answer holds what applying it gave. */
     public void write(int shard, Encodable command, Consumer<Answer> reply) {
-        route(start(Letter.Type.WRITE, shard, command, 0, reply));
+        admit(start(Letter.Type.WRITE, shard, command, 0, reply));
     }
 
     /**
@@ -94,12 +67,12 @@ public final class Router {
     public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Consumer<Answer> reply) {
         Call call = start(Letter.Type.WRITE, shard, command, 0, reply);
         call.turnedDown = turnedDown;
-        route(call);
+        admit(call);
     }
 
     /** Asks a query that sees every write acknowledged before now. The shard may hold its answer for {@code holdMs}. */
     public void read(int shard, Encodable query, long holdMs, Consumer<Answer> reply) {
-        route(start(Letter.Type.READ, shard, query, holdMs, reply));
+        admit(start(Letter.Type.READ, shard, query, holdMs, reply));
     }
 
     /** Asks one replica, once. */
@@ -108,40 +81,66 @@ public final class Router {
     }
 
     private Call start(Letter.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
-        Call call = new Call(nextId++, type, shard, body.toBytes(), holdMs, loop.nowMs(), reply);
+        Circuit circuit = circuits.get(shard);
+        if (circuit == null) {
+            circuit = new Circuit(shard, loop, view);
+            circuits.put(shard, circuit);
+        }
+        Call call =
+                new Call(nextId++, type, circuit, body.toBytes(), holdMs, loop.nowMs() + holdMs + DEADLINE_MS, reply);
         calls.put(call.id, call);
         sweepLater();
         return call;
     }
 
-    private void route(Call call) {
-        int slot = view.target(call.shard);
+    private void admit(Call call) {
         // Held reads may take only half of the room, so that they can't keep payments out.
-        if (call.sends == 0 && calls.size() > (call.holdMs > 0 ? MAX_CALLS / 2 : MAX_CALLS)) {
+        if (calls.size() > (call.isHeld() ? MAX_CALLS / 2 : MAX_CALLS)) {
             giveUp(call, Answer.overloaded("too many requests are waiting at this node"));
-        } else if (slot != Shard.NO_SLOT) {
+        } else {
+            route(call);
+        }
+    }
+
+    /** Sends the call, unless it has to wait for a sweep. */
+    private void route(Call call) {
+        int slot = view.target(call.shard());
+        if (slot == Shard.NO_SLOT) {
+            if (loop.nowMs() - leaderlessSinceMs.computeIfAbsent(call.shard(), _ -> loop.nowMs()) > LEADERLESS_MS) {
+                giveUp(call, noLeader(call));
+            }
+        } else if (!call.circuit.isOpen()) {
             send(call, slot);
-        } else if (loop.nowMs() - leaderlessSinceMs.computeIfAbsent(call.shard, _ -> loop.nowMs()) > LEADERLESS_MS) {
-            giveUp(call, noLeader(call));
+        } else if (call.circuit.isProbeDue()) {
+            probe(call);
+        }
+    }
+
+    private void probe(Call call) {
+        if (call.isHeld() && call.circuit.mayBeHeld()) {
+            // Only held reads are waiting, and no answer to them can be expected soon.
+            release(call.circuit, call.circuit.probedSlot());
+        } else {
+            send(call, call.circuit.probeWith(call));
         }
     }
 
     private void send(Call call, int slot) {
         call.slot = slot;
-        send(call, view.placement().address(call.shard, slot));
+        send(call, view.placement().address(call.shard(), slot));
     }
 
     private void send(Call call, String address) {
         call.sends++;
         call.undecided++;
-        Silence silence = silences.isEmpty() ? null : silences.get(call.shard);
-        call.resendAtMs = loop.nowMs()
-                + call.holdMs
-                + (silence != null && silence.slot == call.slot ? SILENT_RESEND_MS : RESEND_MS);
+        call.address = address;
+        call.overdueAtMs = loop.nowMs() + call.holdMs + OVERDUE_MS;
+        call.firstLaterId = nextId;
+        call.answersSeen = call.circuit.answers();
         mail.send(
                 address,
                 call.type,
-                call.shard,
+                call.shard(),
                 out -> out.number(lane).number(call.id).raw(call.body, 0, call.body.length));
     }
 
@@ -152,7 +151,7 @@ public final class Router {
         return answer -> mail.send(address, Letter.Type.ANSWER, callerLane, out -> answer.write(out.number(id)));
     }
 
-    public void onAnswer(Decoder letter) {
+    public void onAnswer(String from, Decoder letter) {
         Call call = calls.get(letter.number());
         if (call == null) {
             return;
@@ -160,9 +159,7 @@ public final class Router {
         Answer answer = Answer.read(letter);
         switch (answer) {
             case Answer.Ok ok -> {
-                if (!silences.isEmpty()) {
-                    silences.remove(call.shard);
-                }
+                onServed(call, from, true);
                 calls.remove(call.id);
                 try {
                     call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
@@ -171,57 +168,108 @@ public final class Router {
                 }
             }
             case Answer.Refused _ -> {
+                onServed(call, from, false);
                 call.undecided--;
                 giveUp(call, answer);
             }
             case Answer.Unknown _ -> call.slot = Shard.NO_SLOT;
             case Answer.NotLeader(int leaderSlot) -> {
                 call.undecided--;
-                redirect(call, leaderSlot);
+                if (from.equals(call.address) && call.slot != Shard.NO_SLOT) {
+                    redirect(call, leaderSlot);
+                }
             }
+        }
+    }
+
+    private void onServed(Call call, String from, boolean carriedOut) {
+        if (call.type != Letter.Type.FETCH) {
+            call.circuit.countAnswer(call, carriedOut);
+            if (call.circuit.isOpen()) {
+                release(call.circuit, view.slotAt(call.shard(), from));
+            }
+        }
+    }
+
+    private void release(Circuit circuit, int leaderSlot) {
+        circuit.close();
+        view.guess(circuit.shard, leaderSlot);
+        if (!releasing) {
+            releasing = true;
+            loop.execute(() -> {
+                releasing = false;
+                sweep();
+            });
         }
     }
 
     private void redirect(Call call, int leaderSlot) {
         int tried = call.slot;
+        Circuit circuit = call.circuit;
         call.slot = Shard.NO_SLOT;
-        view.guess(call.shard, leaderSlot == Shard.NO_SLOT ? (tried + 1) % Shard.SLOTS : leaderSlot);
-        if (call.sends <= QUICK_REDIRECTS && view.target(call.shard) != tried) {
+        if (circuit.isOpen()) {
+            if (circuit.onRedirect(call, leaderSlot)) {
+                send(call, circuit.probedSlot());
+            }
+            return;
+        }
+        view.guess(call.shard(), leaderSlot == Shard.NO_SLOT ? circuit.after(tried) : leaderSlot);
+        if (call.sends <= QUICK_REDIRECTS && view.target(call.shard()) != tried) {
             route(call);
+        } else {
+            circuit.openOnRedirect();
         }
     }
 
     private void sweepLater() {
         if (!sweeping) {
             sweeping = true;
-            loop.schedule(SWEEP_MS, this::sweep);
+            loop.schedule(SWEEP_MS, () -> {
+                sweeping = false;
+                sweep();
+            });
         }
     }
 
     private void sweep() {
-        sweeping = false;
         long nowMs = loop.nowMs();
-        silences.values().removeIf(silence -> nowMs >= silence.untilMs);
         leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_SLOT);
+        Map<Circuit, Call> probes = new LinkedHashMap<>();
         for (Call call : calls.values().toArray(new Call[0])) {
             if (nowMs >= call.deadlineMs) {
                 giveUp(call, noLeader(call));
             } else if (call.type != Letter.Type.FETCH) {
-                resendIfDue(call, nowMs);
+                if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_SLOT) {
+                    resendIfDue(call, nowMs);
+                } else {
+                    probes.merge(call.circuit, call, Router::betterProbe);
+                }
             }
         }
+        probes.values().forEach(this::route);
         if (!calls.isEmpty() || !leaderlessSinceMs.isEmpty()) {
             sweepLater();
         }
     }
 
+    /** The newest has most time left, and has likely never been sent. One that is held would tell nothing by its silence. */
+    private static Call betterProbe(Call older, Call newer) {
+        return newer.isHeld() && !older.isHeld() ? older : newer;
+    }
+
     private void resendIfDue(Call call, long nowMs) {
-        if (call.slot == Shard.NO_SLOT || call.slot != view.target(call.shard)) {
+        Circuit circuit = call.circuit;
+        if (call.slot == Shard.NO_SLOT || call.slot != view.target(call.shard())) {
             route(call);
-        } else if (nowMs >= call.resendAtMs) {
-            silences.putIfAbsent(call.shard, new Silence(call.slot, nowMs + RESEND_MS));
-            view.guess(call.shard, (call.slot + 1) % Shard.SLOTS);
-            route(call);
+        } else if (nowMs >= call.overdueAtMs) {
+            if (circuit.hasOvertaken(call)) {
+                route(call);
+            } else if (call.answersSeen != circuit.answers()) {
+                call.answersSeen = circuit.answers();
+                call.overdueAtMs = nowMs + Circuit.PROBE_TIMEOUT_MS;
+            } else {
+                circuit.openOnSilence(call.slot, OVERDUE_MS);
+            }
         }
     }
 
@@ -232,6 +280,7 @@ public final class Router {
     }
 
     private static Answer noLeader(Call call) {
-        return Answer.unavailable("this node can't reach a leader of shard " + call.shard);
+        return Answer.unavailable("this node can't reach a leader of shard " + call.shard()
+                + "; `tpay cluster status` says why, and what to do");
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Placement;
@@ -80,6 +81,18 @@ public final class View {
         Known now = requireNonNull(known);
         int witnessed = now.witnessed.get(shard);
         return witnessed == NOT_WITNESSED ? now.guessed.get(shard) : witnessed;
+    }
+
+    boolean isWitnessed(int shard) {
+        return requireNonNull(known).witnessed.get(shard) != NOT_WITNESSED;
+    }
+
+    int slotAt(int shard, String address) {
+        Placement now = placement();
+        return IntStream.range(0, now.shard(shard).seats().size())
+                .filter(slot -> now.address(shard, slot).equals(address))
+                .findFirst()
+                .orElse(Shard.NO_SLOT);
     }
 
     /** The slot that this node has reason to think leads, or {@link Shard#NO_SLOT}. */

@@ -75,7 +75,7 @@ class RouterTest {
     private void answer(Answer answer) {
         Encoder letter = new Encoder().number(sent.getLast().callId);
         answer.write(letter);
-        router.onAnswer(new Decoder(letter.toBytes()));
+        router.onAnswer(sent.getLast().address, new Decoder(letter.toBytes()));
         loop.pass(1);
     }
 

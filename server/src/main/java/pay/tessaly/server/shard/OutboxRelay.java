@@ -1,8 +1,11 @@
 package pay.tessaly.server.shard;
 
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Backoff;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
@@ -18,6 +21,8 @@ final class OutboxRelay {
     private static final int MAX_BATCH_ENTRIES = 2000;
     private static final int MAX_IN_FLIGHT = 3;
 
+    private record Outage(long sinceMs, long retryAtMs) {}
+
     private final Site site;
     private final Leader leader;
     private final Outbox outbox;
@@ -31,6 +36,9 @@ final class OutboxRelay {
     /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
     private final long[] droppedUpTo;
 
+    /** For each ledger shard whose last batch failed. Until one gets through, it is sent one at a time, after a pause. */
+    private final @Nullable Outage[] outages;
+
     private boolean pushDue;
     private boolean ended;
 
@@ -40,6 +48,7 @@ final class OutboxRelay {
         this.outbox = outbox;
         this.cuts = cuts;
         inFlight = new int[outbox.ledgerShards()];
+        outages = new Outage[outbox.ledgerShards()];
         sentUpTo = new long[outbox.ledgerShards()];
         postedUpTo = IntStream.range(0, inFlight.length)
                 .mapToLong(outbox::acknowledged)
@@ -61,7 +70,7 @@ final class OutboxRelay {
     }
 
     private void push(int ledgerShard) {
-        if (ended || inFlight[ledgerShard] == MAX_IN_FLIGHT) {
+        if (ended || !mayPush(ledgerShard)) {
             return;
         }
         LedgerCommand.Post batch = outbox.next(
@@ -77,15 +86,34 @@ final class OutboxRelay {
         site.lane().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end));
     }
 
+    private boolean mayPush(int ledgerShard) {
+        Outage outage = outages[ledgerShard];
+        return outage == null
+                ? inFlight[ledgerShard] < MAX_IN_FLIGHT
+                : inFlight[ledgerShard] == 0 && site.lane().loop().nowMs() >= outage.retryAtMs;
+    }
+
+    private void backOff(int ledgerShard) {
+        Loop loop = site.lane().loop();
+        Outage earlier = outages[ledgerShard];
+        long sinceMs = earlier == null ? loop.nowMs() : earlier.sinceMs;
+        outages[ledgerShard] =
+                new Outage(sinceMs, loop.nowMs() + Backoff.pauseMs(loop.nowMs() - sinceMs, loop.random()));
+    }
+
     private void onAnswer(Answer answer, int ledgerShard, long end) {
         inFlight[ledgerShard]--;
         if (!ended && answer instanceof Answer.Ok ok && Reply.valueOf(ok.body()).number() >= end) {
+            outages[ledgerShard] = null;
             postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
             dropPosted(ledgerShard);
             push(ledgerShard);
         } else {
             // The next push starts again from what is known to be posted.
             sentUpTo[ledgerShard] = postedUpTo[ledgerShard];
+            if (end > postedUpTo[ledgerShard]) {
+                backOff(ledgerShard);
+            }
         }
     }
 

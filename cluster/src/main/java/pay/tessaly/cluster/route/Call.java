@@ -1,0 +1,59 @@
+package pay.tessaly.cluster.route;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import pay.tessaly.cluster.placement.Shard;
+
+/** A request that a {@link Router} has yet to answer. */
+final class Call {
+    final long id;
+    final Letter.Type type;
+    final Circuit circuit;
+    final byte[] body;
+    final long holdMs;
+    final long deadlineMs;
+    final Consumer<Answer> reply;
+    Predicate<Answer.Ok> turnedDown = _ -> false;
+    int sends;
+
+    /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */
+    int undecided;
+
+    /** Where its last copy went, or {@link Shard#NO_SLOT} if none is awaited. */
+    int slot = Shard.NO_SLOT;
+
+    String address = "";
+    long overdueAtMs;
+
+    /** Calls with this id or a higher one left after its last copy. */
+    long firstLaterId;
+
+    /** How many answers the shard had given when this call last looked. */
+    long answersSeen;
+
+    Call(
+            long id,
+            Letter.Type type,
+            Circuit circuit,
+            byte[] body,
+            long holdMs,
+            long deadlineMs,
+            Consumer<Answer> reply) {
+        this.id = id;
+        this.type = type;
+        this.circuit = circuit;
+        this.body = body;
+        this.holdMs = holdMs;
+        this.deadlineMs = deadlineMs;
+        this.reply = reply;
+    }
+
+    int shard() {
+        return circuit.shard;
+    }
+
+    /** Whether the shard may rightly keep silent about it for a while. */
+    boolean isHeld() {
+        return holdMs > 0;
+    }
+}

@@ -1,0 +1,138 @@
+package pay.tessaly.cluster.route;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * One lane's circuit breaker for one shard. It opens when the shard falls silent, or no leader can be found. Calls then
+ * wait at the sender, and one at a time goes as a probe, ever more rarely. Any answer of substance closes it.
+ *
+ * <p>So a shard that is overloaded or electing gets less traffic than a healthy one, however many calls wait for it.
+ */
+final class Circuit {
+    /** A probe is given at least this long before the next replica is tried. */
+    static final long PROBE_TIMEOUT_MS = 250;
+
+    /** After this long without a probe, what was learnt of the shard is out of date. */
+    private static final long FORGET_MS = 5000;
+
+    final int shard;
+    private final Loop loop;
+    private final View view;
+    private long answers;
+    private long newestWriteAnswered = -1;
+    private long newestReadAnswered = -1;
+    private boolean open;
+    private long failingSinceMs;
+    private long nextProbeMs;
+    private int slot;
+    private int knownLeader;
+    private boolean redirected;
+
+    /** The last probe, until it is turned away. */
+    private @Nullable Call unanswered;
+
+    Circuit(int shard, Loop loop, View view) {
+        this.shard = shard;
+        this.loop = loop;
+        this.view = view;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    long answers() {
+        return answers;
+    }
+
+    void countAnswer(Call call, boolean carriedOut) {
+        answers++;
+        if (carriedOut && call.type == Letter.Type.WRITE) {
+            newestWriteAnswered = Math.max(newestWriteAnswered, call.id);
+        } else if (carriedOut) {
+            newestReadAnswered = Math.max(newestReadAnswered, call.id);
+        }
+    }
+
+    /** Whether a like call that left later has been carried out. Then this one was lost, and isn't merely queued. */
+    boolean hasOvertaken(Call call) {
+        return (call.type == Letter.Type.WRITE ? newestWriteAnswered : newestReadAnswered) >= call.firstLaterId;
+    }
+
+    void openOnSilence(int silentSlot, long silentForMs) {
+        open(loop.nowMs() - silentForMs, after(silentSlot));
+        nextProbeMs = loop.nowMs();
+    }
+
+    void openOnRedirect() {
+        open(loop.nowMs(), view.target(shard));
+        nextProbeMs = loop.nowMs() + pauseMs();
+    }
+
+    private void open(long sinceMs, int firstSlot) {
+        open = true;
+        failingSinceMs = sinceMs;
+        slot = Math.max(0, firstSlot);
+        knownLeader = view.liveLeader(shard);
+        unanswered = null;
+    }
+
+    void close() {
+        open = false;
+        unanswered = null;
+    }
+
+    /** News of another leader ends the pause. */
+    boolean isProbeDue() {
+        int leader = view.liveLeader(shard);
+        if ((leader != knownLeader && leader != Shard.NO_SLOT) || loop.nowMs() - nextProbeMs > FORGET_MS) {
+            open(loop.nowMs(), view.target(shard));
+            nextProbeMs = loop.nowMs();
+        }
+        knownLeader = leader;
+        return loop.nowMs() >= nextProbeMs;
+    }
+
+    /** Whether the last probe wasn't turned away, and may be lying with a leader that holds its answer. */
+    boolean mayBeHeld() {
+        return unanswered != null && unanswered.isHeld();
+    }
+
+    /** Makes this call the probe, and returns the slot to send it to. */
+    int probeWith(Call call) {
+        slot = view.isWitnessed(shard) ? view.target(shard) : unanswered == null ? slot : after(slot);
+        unanswered = call;
+        redirected = false;
+        nextProbeMs = loop.nowMs() + Math.max(PROBE_TIMEOUT_MS, pauseMs());
+        return slot;
+    }
+
+    int probedSlot() {
+        return slot;
+    }
+
+    /** A replica has said that it doesn't lead. Returns whether the probe should go on at once to the one that it names. */
+    boolean onRedirect(Call call, int leaderSlot) {
+        if (call != unanswered) {
+            return false;
+        }
+        boolean follows = !redirected && leaderSlot != Shard.NO_SLOT && leaderSlot != slot && !view.isWitnessed(shard);
+        slot = leaderSlot == Shard.NO_SLOT ? after(slot) : leaderSlot;
+        redirected = true;
+        if (!follows) {
+            unanswered = null;
+            nextProbeMs = loop.nowMs() + pauseMs();
+        }
+        return follows;
+    }
+
+    int after(int tried) {
+        return (tried + 1) % view.placement().shard(shard).seats().size();
+    }
+
+    private long pauseMs() {
+        return Backoff.pauseMs(loop.nowMs() - failingSinceMs, loop.random());
+    }
+}
