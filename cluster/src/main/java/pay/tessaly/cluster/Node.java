@@ -231,12 +231,16 @@ public final class Node {
                 return "this node's replica of shard " + shard.id() + " is "
                         + state.name().toLowerCase(Locale.ROOT);
             }
-            if (view.liveLeader(shard.id()) == Shard.NO_SLOT) {
+            if (view.liveLeader(shard.id()) == Shard.NO_SLOT && !(caughtUp && knowsAnyLeader())) {
                 return "this node knows of no live leader of shard " + shard.id();
             }
         }
         caughtUp = true;
         return "";
+    }
+
+    private boolean knowsAnyLeader() {
+        return view.replicas().keySet().stream().anyMatch(shard -> view.liveLeader(shard) != Shard.NO_SLOT);
     }
 
     /** The oldest build that this node talks to. */
