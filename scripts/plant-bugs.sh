@@ -86,10 +86,10 @@ plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);'
   'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
 plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
 plant unconfirmed-reads stale-leader replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
-plant replay-forgotten-key faults gateway/Resolution ' || askedMs >= safeUntilMs' ''
-plant never-give-up rejections gateway/HttpGateway 'Sighting.Nothing.REJECTED :' 'Sighting.Nothing.NO_ANSWER :'
-plant give-up-unproved rejections gateway/Resolution 'lastSentMs + GatewayDesk.UNTIL_VISIBLE_MS' lastSentMs
-plant adopt-any-amount early-resend gateway/HttpGateway 'operation.isFor(call)' true
+plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''
+plant never-give-up rejections gateway/HttpGateway 'yield Sighting.Nothing.REJECTED' 'yield Sighting.Nothing.NO_ANSWER'
+plant give-up-unproved rejections gateway/CallSafety 'lastSentMs + profile.inFlightMs() + lagMs()' lastSentMs
+plant adopt-any-amount early-resend gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 

@@ -19,6 +19,7 @@ import pay.tessaly.cli.operate.InitCommand;
 import pay.tessaly.cli.operate.IntakeCommand;
 import pay.tessaly.cli.operate.KeysCommand;
 import pay.tessaly.cli.operate.RotateWebhookSecretCommand;
+import pay.tessaly.cli.operate.StuckCommands;
 import pay.tessaly.cli.payments.BalanceCommand;
 import pay.tessaly.cli.payments.CheckoutCommands;
 import pay.tessaly.cli.payments.EventsCommand;
@@ -63,6 +64,7 @@ final class Commands {
                     CertsCommand.class,
                     KeysCommand.class,
                     RotateWebhookSecretCommand.class,
+                    StuckCommands.class,
                     IntakeCommand.Pause.class,
                     IntakeCommand.Resume.class,
                     BackupCommand.class,

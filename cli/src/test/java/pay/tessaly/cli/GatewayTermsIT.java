@@ -53,7 +53,8 @@ class GatewayTermsIT {
                     "the other gateway serves",
                     () -> new AdminClient(url, key).get("/v1/settlements").isOk());
             try (Tpay misled = cluster.runAt(url, node)) {
-                assertThat(misled.expectExit(70)).contains("has another settlement feed");
+                misled.await("(has another settlement feed)");
+                misled.process().destroyForcibly().waitFor();
             }
             record.dump(operation -> assertThat(operation).isNull());
             other.process().destroyForcibly();

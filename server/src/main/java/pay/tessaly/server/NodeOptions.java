@@ -21,6 +21,7 @@ import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
+import pay.tessaly.server.console.SandboxRoutes;
 import pay.tessaly.server.gateway.GatewayDesk;
 import pay.tessaly.server.gateway.GatewayTerms;
 import pay.tessaly.server.gateway.WebhookSecret;
@@ -144,7 +145,7 @@ final class NodeOptions {
                         join,
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
-                        GatewayTerms.of(gateways, keyTtlMs()),
+                        GatewayTerms.of(gateways, keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),
                 secret("TPAY_ADMIN_KEY"),
                 secret("TPAY_GATEWAY_KEY"),

@@ -73,7 +73,7 @@ public final class Server {
                 (lane, shard, archive) -> Kinds.create(
                         lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
         watch = config.node().terms() instanceof GatewayTerms terms
-                ? new GatewayWatch(terms, node.lanes().getFirst(), feedsAt(endpoints.apply(0))).start()
+                ? new GatewayWatch(terms, node.lanes().getFirst(), endpoints.apply(0), config.gatewayKey()).start()
                 : null;
         routes = Routes.of(config, node, meters, new ResentTransfers(this::deskOf), sandbox);
         api = new Api(node, config.adminKey(), routes);

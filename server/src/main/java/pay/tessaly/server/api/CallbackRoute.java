@@ -1,12 +1,14 @@
 package pay.tessaly.server.api;
 
 import java.util.function.Supplier;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.gateway.GatewayOperation;
@@ -45,11 +47,24 @@ public record CallbackRoute(CallbackSecrets secrets) {
         } else if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
             exchange.write(
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),
-                    Command.settle(decided.toOutcome(ref)),
+                    settling(exchange, decided.toOutcome(ref), operation),
                     _ -> exchange.respond(TAKEN));
         } else {
             exchange.respond(TAKEN);
         }
+    }
+
+    /** The leader compares the operation with its call. Those of release 0.2 can't, and would log the fingerprint. */
+    private static Command settling(Exchange exchange, Outcome outcome, GatewayOperation operation) {
+        Command settle = Command.settle(outcome);
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            return settle;
+        }
+        long fingerprint = operation.fingerprint();
+        return out -> {
+            settle.write(out);
+            out.number(fingerprint);
+        };
     }
 
     private static <T> T parse(Supplier<T> reader) {

@@ -2,12 +2,20 @@ package pay.tessaly.server.console;
 
 import java.util.Comparator;
 import java.util.List;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.server.gateway.CallProgress;
+import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
 /** Why an open payment isn't final yet. Of several that apply, the first is the one to tell. */
 enum Cause {
+    NEEDS_OPERATOR("A request may have moved money, and nothing can prove that it didn't. "
+            + "Unless the gateway comes to answer it, ask the gateway's staff, and then use `tpay stuck settle`."),
+    GATEWAY_SEARCH_BEHIND("The gateway's search misses operations that are known to exist, "
+            + "so it can't show that this call moved no money. The call waits until the search has caught up."),
+    GATEWAY_MISMATCH("The gateway, or a proxy before it, showed an operation that isn't this call's. "
+            + "That settles nothing, and the gateway is asked again."),
     GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
             + "The call is repeated under the same key until the answer is definite."),
     GATEWAY_ERROR("The gateway answers the call with an error. The operation is searched for, "
@@ -24,12 +32,18 @@ enum Cause {
         this.explanation = explanation;
     }
 
-    void show(long forMs, List<CallProgress> calls, JsonGenerator json) {
+    void show(long forMs, List<CallProgress> calls, Placement placement, JsonGenerator json) {
+        References references = new References(placement.clusterName());
         json.writeObjectPropertyStart("waiting")
                 .writeStringProperty("cause", Json.name(this))
                 .writeStringProperty("detail", explanation)
                 .writeNumberProperty("for_ms", Math.max(0, forMs))
                 .writeNumberProperty("open_calls", calls.size())
+                .writePOJOProperty(
+                        "references",
+                        calls.stream()
+                                .map(call -> references.reference(call.ref()))
+                                .toList())
                 .writeEndObject();
     }
 
@@ -38,7 +52,17 @@ enum Cause {
     }
 
     private static Cause of(CallProgress call) {
+        return switch (call.doubt()) {
+            case UNPROVABLE -> NEEDS_OPERATOR;
+            case SEARCH_BEHIND -> GATEWAY_SEARCH_BEHIND;
+            case MISMATCH -> GATEWAY_MISMATCH;
+            case NONE, NO_OUTCOME -> ofLastResult(call);
+        };
+    }
+
+    private static Cause ofLastResult(CallProgress call) {
         return switch (call.lastResult()) {
+            case MISMATCH -> GATEWAY_MISMATCH;
             case NO_ANSWER -> GATEWAY_NOT_ANSWERING;
             case ERROR, REJECTED -> GATEWAY_ERROR;
             case THROTTLED -> GATEWAY_RATE_LIMIT;

@@ -35,6 +35,7 @@ public final class ConsoleRoutes {
                 new Route("GET", "/v1/recent-checkouts", Access.READ, lists::recent),
                 new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false)),
                 new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));
+        routes.add(SettleRoute.ROUTE);
         routes.addAll(sandbox);
         routes.addAll(Assets.ROUTES);
         return routes;

@@ -52,10 +52,7 @@ final class PaymentLists {
 
     void stuckTransfers(Exchange exchange) {
         var query = new InspectionQuery.StuckTransfers(leastWaitMs(exchange), limit(exchange, MAX_STUCK));
-        transfers.serve(
-                exchange,
-                query,
-                (each, json) -> show(each, exchange.lane().loop().wallMs(), json));
+        transfers.serve(exchange, query, (each, json) -> show(each, exchange, json));
     }
 
     private void serveCheckouts(Exchange exchange, InspectionQuery query) {
@@ -70,13 +67,15 @@ final class PaymentLists {
         return exchange.target().whole("limit", 1, most, DEFAULT_LIMIT);
     }
 
-    private static void show(OpenTransfer transfer, long wallMs, JsonGenerator json) {
+    private static void show(OpenTransfer transfer, Exchange exchange, JsonGenerator json) {
+        long wallMs = exchange.lane().loop().wallMs();
         OperationRef ref = transfer.ref();
         json.writeStringProperty("type", Json.name(ref.kind()))
                 .writeStringProperty("id", ref.part())
                 .writeStringProperty(ref.kind() == OperationRef.Kind.REFUND ? "checkout" : "seller", ref.owner())
                 .writeStringProperty("currency", transfer.currency())
                 .writeNumberProperty("amount", transfer.amount());
-        Cause.of(transfer.calls(), Cause.LEDGER).show(wallMs - transfer.createdAtMs(), transfer.calls(), json);
+        Cause.of(transfer.calls(), Cause.LEDGER)
+                .show(wallMs - transfer.createdAtMs(), transfer.calls(), exchange.placement(), json);
     }
 }

@@ -23,7 +23,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         json.writeNumberProperty("total", checkout.order().total());
         if (!checkout.isFinal()) {
             Cause.of(inspection.calls(), checkout.phase() == Checkout.Phase.HELD ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
-                    .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), json);
+                    .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
         }
     }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.metrics.Meters.CallResult;
 
@@ -19,7 +20,7 @@ public record CallProgress(
         Activity activity,
         int requests,
         @Nullable CallResult lastResult,
-        boolean outcomeUnknown,
+        Doubt doubt,
         long pauseLeftMs)
         implements Encodable {
     private static final List<CallResult> RESULTS = List.of(CallResult.values());
@@ -39,6 +40,38 @@ public record CallProgress(
         static final List<Activity> ALL = List.of(values());
     }
 
+    /** Why it isn't known whether the call has moved money. Of several that apply, the last is the one to tell. */
+    public enum Doubt {
+        NONE,
+        /** It has had a timeout or an error. */
+        NO_OUTCOME,
+        /** It was shown an operation that isn't its own. */
+        MISMATCH,
+        /** The search misses an operation that is known to exist. */
+        SEARCH_BEHIND,
+        /** No wait can prove that it moved none. */
+        UNPROVABLE;
+
+        static final List<Doubt> ALL = List.of(values());
+    }
+
+    public boolean outcomeUnknown() {
+        return doubt != Doubt.NONE;
+    }
+
+    /** Release 0.2 knows no mismatch, and only whether there is doubt. */
+    CallProgress readableAt(FeatureLevel level) {
+        return level.atLeast(FeatureLevel.V0_3)
+                ? this
+                : new CallProgress(
+                        ref,
+                        activity,
+                        requests,
+                        lastResult == CallResult.MISMATCH ? CallResult.ERROR : lastResult,
+                        outcomeUnknown() ? Doubt.NO_OUTCOME : Doubt.NONE,
+                        pauseLeftMs);
+    }
+
     @Override
     public void write(Encoder out) {
         ref.write(out);
@@ -46,7 +79,7 @@ public record CallProgress(
         if (lastResult != null) {
             out.choice(lastResult);
         }
-        out.flag(outcomeUnknown).number(pauseLeftMs);
+        out.choice(doubt).number(pauseLeftMs);
     }
 
     public static CallProgress read(Decoder in) {
@@ -55,7 +88,7 @@ public record CallProgress(
                 in.choice(Activity.ALL),
                 in.count(),
                 in.flag() ? in.choice(RESULTS) : null,
-                in.flag(),
+                in.choice(Doubt.ALL),
                 in.number());
     }
 }

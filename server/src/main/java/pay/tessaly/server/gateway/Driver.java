@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
@@ -20,7 +22,7 @@ import pay.tessaly.money.saga.Saga;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class Driver {
-    /** How far the nodes' times of day may differ. It only decides whether an inherited call is searched for first. */
+    /** How far the nodes' times of day may differ. It only decides whether a stored error is outwaited. */
     private static final long CLOCK_SKEW_MS = 3_600_000;
 
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
@@ -33,6 +35,8 @@ public final class Driver {
     private final ObjectOpenHashSet<Resolution> open = new ObjectOpenHashSet<>();
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
+    private final SearchCanary canary;
+    private final Supplier<FeatureLevel> level;
 
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
     private final Map<String, Integer> openVoids = new HashMap<>();
@@ -40,8 +44,11 @@ public final class Driver {
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private boolean ended;
 
-    public Driver(GatewayDesk desk, Loop loop, Leader leader, Consumer<Command> toNextLeader) {
+    public Driver(
+            GatewayDesk desk, Loop loop, Leader leader, Supplier<FeatureLevel> level, Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
+        canary = new SearchCanary(desk.gateway());
+        this.level = level;
         this.desk = desk;
         this.loop = loop;
         this.leader = leader;
@@ -51,22 +58,32 @@ public final class Driver {
     /** Takes on a call that has just been committed. */
     public void start(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
-        Resolution resolution = add(call, 0);
+        Resolution resolution = add(call, CallSafety.Origin.NOBODY, 0);
         gatherer.opened(resolution, call.ref());
         resolution.startAfter(attemptsBefore == 0 ? 0 : Resolution.pauseMs(attemptsBefore - 1, loop.random()));
     }
 
     /** Takes on a call that an earlier leader may have sent. */
     public void inherit(GatewayCall call) {
-        add(call, mostAgeMs(call.sinceMs())).startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+        takeOver(call, CallSafety.Origin.EARLIER_LEADER);
+    }
+
+    /** Takes on a call that the lost cluster of a restore may have sent. */
+    public void inheritFromLostCluster(GatewayCall call) {
+        takeOver(call, CallSafety.Origin.LOST_CLUSTER);
+    }
+
+    private void takeOver(GatewayCall call, CallSafety.Origin origin) {
+        add(call, origin, mostAgeMs(call.sinceMs()))
+                .startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
     }
 
     private long mostAgeMs(long sinceMs) {
         return Math.max(0, loop.wallMs() - sinceMs) + CLOCK_SKEW_MS;
     }
 
-    private Resolution add(GatewayCall call, long ageMs) {
-        Resolution resolution = new Resolution(this, call, ageMs);
+    private Resolution add(GatewayCall call, CallSafety.Origin origin, long ageMs) {
+        Resolution resolution = new Resolution(this, call, origin, ageMs);
         Invariant.check(open.add(resolution), "an attempt opens once");
         if (call.ref().kind() == OperationRef.Kind.VOID) {
             openVoids.merge(call.ref().owner(), 1, Integer::sum);
@@ -95,7 +112,8 @@ public final class Driver {
         }
     }
 
-    private @Nullable Resolution find(OperationRef ref) {
+    @Nullable
+    Resolution find(OperationRef ref) {
         return open.get(new PackedCall(ref, scratch));
     }
 
@@ -109,7 +127,7 @@ public final class Driver {
         saga.forEachOpenCall(call -> {
             Resolution resolution = find(call.ref());
             if (resolution != null) {
-                calls.add(resolution.progress());
+                calls.add(resolution.progress().readableAt(level.get()));
             }
         });
         return calls;
@@ -127,6 +145,19 @@ public final class Driver {
     public boolean gather(Outcome outcome) {
         Resolution resolution = find(outcome.ref());
         return resolution != null && gatherer.take(resolution, outcome);
+    }
+
+    /** Takes a callback's outcome, if its operation is that of an open call. It too may be acknowledged unsaved. */
+    public void calledBack(Outcome outcome, long fingerprint) {
+        Resolution resolution = find(outcome.ref());
+        if (resolution == null) {
+            return;
+        }
+        if (resolution.isOwn(outcome.operation(), fingerprint)) {
+            report(resolution, outcome);
+        } else {
+            desk.meters().mismatchedCallback(outcome.ref());
+        }
     }
 
     /** A decision is true for ever, so one that comes after the tenure is passed on. A dead key's proof isn't. */
@@ -160,6 +191,15 @@ public final class Driver {
 
     CaptureGatherer gatherer() {
         return gatherer;
+    }
+
+    /** Whether this replica is sure that it still leads. */
+    boolean mayCall() {
+        return !ended && leader.holdsLease();
+    }
+
+    SearchCanary canary() {
+        return canary;
     }
 
     Pauses pauses() {

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.http.HttpClient;
 import pay.tessaly.server.metrics.Meters;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.Readings;
@@ -16,12 +15,6 @@ import pay.tessaly.server.metrics.Readings;
  * before new checkouts, and says when to take no more on.
  */
 public final class GatewayDesk {
-    /** From deciding to send a request until it can no longer run. */
-    static final long IN_FLIGHT_MS = HttpClient.UNWRITTEN_MS_MAX + Gateway.HELD_UP_MS + 1000;
-
-    /** From deciding to send a request until a search is sure to show whatever it made. */
-    static final long UNTIL_VISIBLE_MS = IN_FLIGHT_MS + Gateway.SEARCH_LAG_MS;
-
     /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
     public static final long MIN_KEY_TTL_MS = 40_000;
 
@@ -62,7 +55,7 @@ public final class GatewayDesk {
         openedMs = loop.nowMs();
         this.gateway = gateway;
         this.agreedKeyTtlMs = agreedKeyTtlMs;
-        safeWindowMs = safeWindowMs(agreedKeyTtlMs.getAsLong());
+        safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong());
         loop.every(1000, this::onSecond);
     }
 
@@ -103,16 +96,11 @@ public final class GatewayDesk {
 
     /** Whether a search that starts now shows all that was asked for before this node started, as by a lost cluster. */
     public boolean seesAllSentBeforeItOpened() {
-        return loop.nowMs() >= openedMs + UNTIL_VISIBLE_MS;
+        return loop.nowMs() >= openedMs + gateway.profile().untilVisibleMs();
     }
 
     long safeWindowMs() {
         return safeWindowMs;
-    }
-
-    /** At most half a key's life, since over hours two clocks drift further apart than any fixed slack. */
-    static long safeWindowMs(long keyTtlMs) {
-        return Math.min(keyTtlMs / 2, keyTtlMs - IN_FLIGHT_MS - Gateway.SEARCH_LAG_MS);
     }
 
     void enqueue(Resolution resolution) {
@@ -144,7 +132,7 @@ public final class GatewayDesk {
 
     void observe(Sighting sighting, long askedMs) {
         meters.called(sighting.result(), loop.nowMs() - askedMs);
-        if (sighting == Sighting.Nothing.THROTTLED) {
+        if (sighting instanceof Sighting.Throttled) {
             limit.onThrottled(loop.nowMs());
         } else if (sighting == Sighting.Nothing.NO_ANSWER) {
             troubleUntilMs = loop.nowMs() + TROUBLE_MS;
@@ -177,7 +165,7 @@ public final class GatewayDesk {
     }
 
     private void onSecond() {
-        safeWindowMs = safeWindowMs(agreedKeyTtlMs.getAsLong());
+        safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong());
         peakSettledPerS = Math.max(peakSettledPerS * PEAK_KEPT_PER_S, settledThisSecond);
         settledThisSecond = 0;
         limit.onSecond(loop.nowMs());

@@ -1,10 +1,12 @@
 package pay.tessaly.server.gateway;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Locale;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -72,10 +74,51 @@ public record GatewayOperation(
                 known.isLateFact() ? checkedId(parent) : "");
     }
 
-    /** Given that it has the call's reference: whether it may be the call's. Only a field that is there can rule that out. */
-    boolean isFor(GatewayCall call) {
-        return (amount <= 0 || amount == call.amount())
-                && (currency.isEmpty() || currency.equalsIgnoreCase(call.currency()));
+    /** The gateway's name for the type of a call's operation. */
+    static String typeOf(OperationRef.Kind kind) {
+        return switch (kind) {
+            case AUTHORIZATION -> "authorization";
+            case CAPTURE -> "capture";
+            case VOID -> "void";
+            case REVERSAL, REFUND -> "refund";
+            case PAYOUT -> "payout";
+        };
+    }
+
+    /** Whether it is of a type that a call makes. */
+    boolean wasAskedFor() {
+        return OperationRef.Kind.ALL.stream().anyMatch(kind -> typeOf(kind).equals(type));
+    }
+
+    /**
+     * Stands for its type, reference, amount, currency and parent, so that a call need keep nothing else while it waits
+     * for its answer. Two that differ in any of these collide once in 2^64. Nodes exchange it, so it can never change.
+     */
+    public long fingerprint() {
+        return fingerprint(type, reference, amount, currency.toUpperCase(Locale.ROOT), parent);
+    }
+
+    /** That of the operation which this call makes. */
+    static long fingerprint(GatewayCall call, String reference) {
+        OperationRef.Kind kind = call.ref().kind();
+        return fingerprint(
+                typeOf(kind),
+                reference,
+                kind == OperationRef.Kind.VOID ? 0 : call.amount(),
+                call.currency(),
+                kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
+    }
+
+    private static long fingerprint(String type, String reference, long amount, String currency, String parent) {
+        return mix(mix(mix(mix(HashCommon.mix(amount), type), reference), currency), parent);
+    }
+
+    private static long mix(long hash, String text) {
+        long mixed = HashCommon.mix(hash + text.length());
+        for (int i = 0; i < text.length(); i++) {
+            mixed = HashCommon.mix(mixed ^ text.charAt(i));
+        }
+        return mixed;
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */

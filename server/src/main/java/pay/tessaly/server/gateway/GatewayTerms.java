@@ -4,41 +4,30 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Terms;
 
 /**
  * What one node is told about the gateways, beside what the cluster's settings hold. A payment's gateway is chosen by
  * its place in the list. A key that is replayed at another gateway, or after its time, moves money again.
+ *
+ * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which forgets its feed when it is killed
  */
-public record GatewayTerms(List<String> addresses, long keyTtlMs) implements Terms {
+public record GatewayTerms(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) implements Terms {
     static final String KEY_TTL = "gateway-key-ttl-ms";
     private static final String ADDRESSES = "gateways";
 
-    /** A cluster that the first release founded lacks this, and may have changed an address since with no record. */
-    private static final String ADDRESSES_CHECKED = "gateways-checked";
-
-    /** How an address is known to be the gateway that the cluster has always had in its place. */
-    enum Proof {
-        NONE_NEEDED,
-        /** The feed there must start with the {@link #mark}. */
-        BY_MARK,
-        /** There is no mark to compare with yet. */
-        IMPOSSIBLE
-    }
-
-    public static GatewayTerms of(List<URI> urls, long keyTtlMs) {
+    public static GatewayTerms of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
         return new GatewayTerms(
                 urls.stream()
                         .map(url -> url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort()))
                         .toList(),
-                keyTtlMs);
+                keyTtlMs,
+                mayStartEmpty);
     }
 
     @Override
     public Map<String, String> settings() {
-        return Map.of(
-                ADDRESSES, String.join(",", addresses), ADDRESSES_CHECKED, "yes", KEY_TTL, Long.toString(keyTtlMs));
+        return Map.of(ADDRESSES, String.join(",", addresses), KEY_TTL, Long.toString(keyTtlMs));
     }
 
     @Override
@@ -58,25 +47,6 @@ public record GatewayTerms(List<String> addresses, long keyTtlMs) implements Ter
     List<String> founded(Map<String, String> clusterSettings) {
         String founded = clusterSettings.get(ADDRESSES);
         return founded == null ? addresses : List.of(founded.split(","));
-    }
-
-    Proof proofOf(int place, Map<String, String> clusterSettings) {
-        if (addresses.get(place).equals(founded(clusterSettings).get(place))) {
-            return Proof.NONE_NEEDED;
-        }
-        if (mark(place, clusterSettings) != null) {
-            return Proof.BY_MARK;
-        }
-        return clusterSettings.containsKey(ADDRESSES_CHECKED) ? Proof.IMPOSSIBLE : Proof.NONE_NEEDED;
-    }
-
-    /** The id of the operation in the first row of a gateway's feed, which no other gateway or account has. */
-    static @Nullable String mark(int place, Map<String, String> clusterSettings) {
-        return clusterSettings.get(markSetting(place));
-    }
-
-    static String markSetting(int place) {
-        return "gateway-mark/" + place;
     }
 
     /** The cluster keeps the shortest that any node was given, since too short a time only costs searches. */

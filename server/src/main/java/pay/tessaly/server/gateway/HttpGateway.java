@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.HashRange;
@@ -21,12 +20,11 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** The adapter for the gateway protocol that the simulator speaks. */
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
+    private static final GatewayProfile PROFILE = new GatewayProfile(30_000, 2000, true, true);
     private static final long TIMEOUT_MS = 5000;
     private static final long LOG_EVERY_NS = 5_000_000_000L;
 
@@ -34,6 +32,9 @@ public final class HttpGateway implements Gateway {
     @FunctionalInterface
     public interface Endpoint {
         void send(Request request, long timeoutMs, Consumer<Response> then);
+
+        /** The gateway has answered a request with 401. */
+        default void keyRefused() {}
     }
 
     private final List<Endpoint> endpoints;
@@ -46,6 +47,21 @@ public final class HttpGateway implements Gateway {
         this.endpoints = endpoints;
         this.authorization = "Bearer " + key;
         this.references = references;
+    }
+
+    @Override
+    public GatewayProfile profile() {
+        return PROFILE;
+    }
+
+    @Override
+    public int placeOf(OperationRef ref) {
+        return endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size());
+    }
+
+    @Override
+    public long fingerprint(GatewayCall call) {
+        return GatewayOperation.fingerprint(call, references.reference(call.ref()));
     }
 
     @Override
@@ -67,7 +83,12 @@ public final class HttpGateway implements Gateway {
                 "idempotency-key",
                 References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt()));
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
-        exchange(ref, new Request("POST", path, headers, body), HttpGateway::readOperation, then);
+        long expected = GatewayOperation.fingerprint(call, reference);
+        exchange(
+                ref,
+                new Request("POST", path, headers, body),
+                answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
+                then);
     }
 
     private static void writeFields(GatewayCall call, JsonGenerator json) {
@@ -103,7 +124,48 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void search(GatewayCall call, Consumer<Sighting> then) {
-        find(call.ref(), body -> readSearch(body, operation -> operation.isFor(call)), then);
+        find(call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
+    }
+
+    @Override
+    public void lookUp(GatewayCall call, Consumer<Sighting> then) {
+        if (PROFILE.needsSearch(call.ref().kind())) {
+            search(call, then);
+        } else {
+            get(call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
+        }
+    }
+
+    private Sighting pickCapture(GatewayCall call, byte[] authorization) {
+        if (!HttpAnswers.operation(authorization).id().equals(call.subject())) {
+            return Sighting.Nothing.MISMATCH;
+        }
+        String reference = references.reference(call.ref());
+        return pick(
+                call,
+                HttpAnswers.operations(authorization, "captures").stream()
+                        .filter(capture -> capture.reference().equals(reference))
+                        .toList());
+    }
+
+    private Sighting pick(GatewayCall call, List<GatewayOperation> found) {
+        return HttpAnswers.pick(found, references.reference(call.ref()), fingerprint(call));
+    }
+
+    @Override
+    public void searchAll(GatewayCall call, BiConsumer<Sighting, List<String>> then) {
+        List<String> succeeded = new ArrayList<>();
+        Function<byte[], Sighting> reader = body -> {
+            List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
+            for (GatewayOperation each : found) {
+                if (HttpAnswers.match(each, fingerprint(call)) instanceof Sighting.Decided decided
+                        && decided.succeeded()) {
+                    succeeded.add(each.id());
+                }
+            }
+            return pick(call, found);
+        };
+        find(call.ref(), reader, sighting -> then.accept(sighting, succeeded));
     }
 
     @Override
@@ -114,7 +176,13 @@ public final class HttpGateway implements Gateway {
                     .readTree(body)
                     .at("/operations/0/metadata/reason")
                     .asString("");
-            return readSearch(body, _ -> true);
+            List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
+            long anyTerms = found.stream()
+                    .filter(each -> each.type().equals(GatewayOperation.typeOf(ref.kind())))
+                    .mapToLong(GatewayOperation::fingerprint)
+                    .findFirst()
+                    .orElse(0);
+            return HttpAnswers.pick(found, references.reference(ref), anyTerms);
         };
         find(ref, reader, sighting -> then.accept(sighting, reason[0]));
     }
@@ -124,8 +192,18 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void read(OperationRef ref, String operation, Consumer<Sighting> then) {
-        get(ref, "/v1/operations/" + URLEncoder.encode(operation, UTF_8), HttpGateway::readOperation, then);
+    public void read(GatewayCall call, String operation, Consumer<Sighting> then) {
+        long expected = fingerprint(call);
+        Function<byte[], Sighting> reader = body -> {
+            GatewayOperation found = HttpAnswers.operation(body);
+            return found.id().equals(operation) ? HttpAnswers.match(found, expected) : Sighting.Nothing.MISMATCH;
+        };
+        get(call.ref(), pathOf(operation), reader, then);
+    }
+
+    /** In a path, a plus is no space. */
+    private static String pathOf(String operation) {
+        return "/v1/operations/" + URLEncoder.encode(operation, UTF_8).replace("+", "%20");
     }
 
     private void get(OperationRef ref, String target, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
@@ -134,12 +212,16 @@ public final class HttpGateway implements Gateway {
 
     private void exchange(
             OperationRef ref, Request request, Function<byte[], Sighting> reader, Consumer<Sighting> then) {
-        Endpoint endpoint =
-                endpoints.get(endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size()));
+        Endpoint endpoint = endpoints.get(placeOf(ref));
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         String method = request.method();
         OperationRef.Kind kind = ref.kind();
-        endpoint.send(request, TIMEOUT_MS, response -> then.accept(interpret(kind, method, response, reader)));
+        endpoint.send(request, TIMEOUT_MS, response -> {
+            if (response.status() == 401) {
+                endpoint.keyRefused();
+            }
+            then.accept(interpret(kind, method, response, reader));
+        });
     }
 
     private Sighting interpret(
@@ -148,11 +230,16 @@ public final class HttpGateway implements Gateway {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
                 case 409 -> Sighting.Nothing.STILL_RUNNING;
-                case 429, 503 -> Sighting.Nothing.THROTTLED;
-                case 500 -> method.equals("POST") ? Sighting.Nothing.KEY_SPOILED : Sighting.Nothing.NO_ANSWER;
+                case 429, 503 ->
+                    new Sighting.Throttled(
+                            HttpAnswers.retryAfterMs(response.headers().get("retry-after")));
+                case 500 ->
+                    method.equals("POST") && HttpAnswers.isGatewaysOwnError(response.body())
+                            ? Sighting.Nothing.KEY_SPOILED
+                            : Sighting.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {
                     complain(kind, method, "status " + response.status());
-                    yield method.equals("POST") ? Sighting.Nothing.REJECTED : Sighting.Nothing.NO_ANSWER;
+                    yield Sighting.Nothing.REJECTED;
                 }
                 case 401 -> complain(kind, method, "status 401");
                 default -> Sighting.Nothing.NO_ANSWER;
@@ -173,31 +260,5 @@ public final class HttpGateway implements Gateway {
                     what);
         }
         return Sighting.Nothing.NO_ANSWER;
-    }
-
-    private static Sighting readOperation(byte[] body) {
-        try (JsonParser parser = Json.MAPPER.createParser(body)) {
-            parser.nextToken();
-            return GatewayOperation.read(parser).sighting();
-        }
-    }
-
-    private static Sighting readSearch(byte[] body, Predicate<GatewayOperation> wanted) {
-        try (JsonParser parser = Json.field(body, "operations", JsonToken.START_ARRAY)) {
-            List<GatewayOperation> found = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                found.add(GatewayOperation.read(parser));
-            }
-            if (found.stream().allMatch(GatewayOperation::isLateFact)) {
-                return found.isEmpty()
-                        ? Sighting.Nothing.NOT_FOUND
-                        : found.getFirst().sighting();
-            }
-            return found.stream()
-                    .filter(operation -> !operation.isLateFact() && wanted.test(operation))
-                    .findFirst()
-                    .map(GatewayOperation::sighting)
-                    .orElse(Sighting.Nothing.REFERENCE_TAKEN);
-        }
     }
 }

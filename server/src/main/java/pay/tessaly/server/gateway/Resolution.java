@@ -7,18 +7,14 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.server.gateway.CallProgress.Activity;
+import pay.tessaly.server.gateway.CallProgress.Doubt;
 import pay.tessaly.server.metrics.Meters.CallResult;
 
 /**
- * Drives one gateway call to its outcome, without ever letting its key move money twice.
- *
- * <p>The gateway forgets a key after a while, and a request that arrives later runs as new. So a request is sent only
- * within the <em>safe window</em> of a moment at which the operation is known not to have existed: the commit of the
- * intent, or a search that found nothing. Whatever was made since is still remembered when the request arrives. Once
- * the window has passed, a search comes first. The window is timed on this node's own steady clock.
+ * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
+ * and from then on {@link CallSafety} says what may be sent and what is proved.
  */
 final class Resolution extends PackedCall implements Consumer<Sighting> {
-    private static final long SLACK_MS = 250;
     private static final long LEASE_WAIT_MS = 25;
     private static final long FIRST_PAUSE_MS = 200;
     private static final long MAX_PAUSE_MS = 4000;
@@ -26,26 +22,18 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     /** A pending operation usually calls back before this. */
     private static final long FIRST_POLL_MS = 2000;
 
-    /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
-    private static final long REJECTED_FOR_GOOD_MS = 10_000;
-
-    private static final long NEVER = Long.MAX_VALUE;
+    /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
+    private static final long MAX_RETRY_AFTER_MS = 5000;
 
     private final Driver driver;
 
-    /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
-    private final long firstWindowEndMs;
-
     CaptureGatherer.@Nullable Group group;
 
-    private long safeUntilMs;
-    private long lastSentMs;
+    /** Null until something has gone wrong, unless another may have used the key. */
+    private @Nullable CallSafety safety;
 
-    /** Once set, nothing is sent. A search that starts at this time or later, and finds nothing, proves the key dead. */
-    private long provableAtMs = NEVER;
-
-    private long firstRejectedMs = NEVER;
-    private boolean givenUp;
+    /** A reversal's decline, which is reported after one more search. */
+    private Sighting.@Nullable Decided decline;
 
     private @Nullable String pending;
     private int pauses;
@@ -60,15 +48,30 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     /** When the latest request was made. There is never more than one under way. */
     private long askedMs;
 
-    /** @param ageMs at least as long as has passed since the key could first be used */
-    Resolution(Driver driver, GatewayCall call, long ageMs) {
+    /** @param ageMs at least as long as has passed since another could first use the key */
+    Resolution(Driver driver, GatewayCall call, CallSafety.Origin origin, long ageMs) {
         super(call, driver.scratch());
         this.driver = driver;
-        // Any earlier leader has stopped sending by now.
-        lastSentMs = driver.loop().nowMs();
-        firstWindowEndMs = lastSentMs + driver.desk().safeWindowMs() - ageMs;
-        safeUntilMs = firstWindowEndMs;
+        if (origin != CallSafety.Origin.NOBODY) {
+            // Any earlier leader has stopped sending by now.
+            safety = newSafety(driver.loop().nowMs(), ageMs, origin);
+        }
         driver.desk().opened(this);
+    }
+
+    private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
+        GatewayDesk desk = driver.desk();
+        return new CallSafety(
+                desk.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + desk.safeWindowMs(), origin);
+    }
+
+    /** Without one, the latest request was the key's first use, if there has been any. */
+    private CallSafety safety() {
+        if (safety == null) {
+            safety = newSafety(requests == 0 ? driver.loop().nowMs() : askedMs, 0, CallSafety.Origin.NOBODY)
+                    .firstUsed();
+        }
+        return safety;
     }
 
     /** A new checkout's first call, which yields to all other work. */
@@ -109,7 +112,14 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         long leftMs = activity == Activity.PAUSED
                 ? Math.max(0, pauseEndMs - driver.loop().nowMs())
                 : 0;
-        return new CallProgress(ref(), activity, requests, lastResult, unknown, leftMs);
+        Doubt doubt = safety != null && pending == null ? safety.doubt() : Doubt.NONE;
+        return new CallProgress(
+                ref(),
+                activity,
+                requests,
+                lastResult,
+                unknown && doubt == Doubt.NONE ? Doubt.NO_OUTCOME : doubt,
+                leftMs);
     }
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
@@ -129,16 +139,23 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         Gateway gateway = driver.desk().gateway();
         askedMs = driver.loop().nowMs();
         requests++;
-        if (pending != null) {
-            activity = Activity.POLLING;
-            gateway.read(call.ref(), pending, this);
-        } else if (provableAtMs != NEVER || askedMs >= safeUntilMs) {
+        if (decline != null) {
             activity = Activity.SEARCHING;
-            gateway.search(call, this);
-        } else {
-            lastSentMs = askedMs;
+            searchForEarlierReversal(call, decline);
+        } else if (pending != null) {
+            activity = Activity.POLLING;
+            gateway.read(call, pending, this);
+        } else if (safety == null || safety.trySend(askedMs)) {
             activity = Activity.SENDING;
             gateway.send(call, this);
+        } else {
+            activity = Activity.SEARCHING;
+            GatewayCall canary = safety.canary(driver.canary(), call.ref(), askedMs);
+            if (canary == null) {
+                gateway.lookUp(call, this);
+            } else {
+                gateway.search(canary, this::onCanary);
+            }
         }
         return true;
     }
@@ -148,28 +165,103 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         driver.loop().schedule(delayMs, () -> driver.desk().enqueue(this));
     }
 
+    private void onCanary(Sighting sighting) {
+        driver.desk().observe(sighting, askedMs);
+        if (safety().onCanary(sighting)) {
+            startAfter(0);
+        } else {
+            retry(0);
+        }
+    }
+
     @Override
     public void accept(Sighting sighting) {
         driver.desk().observe(sighting, askedMs);
         lastResult = over ? lastResult : sighting.result();
+        Activity answered = activity;
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
         switch (sighting) {
-            case Sighting.Decided decided -> driver.report(this, decided.toOutcome(ref()));
+            case Sighting.Decided decided -> onDecided(decided);
             case Sighting.Pending(String operation) -> onPending(operation);
-            case Sighting.Nothing.NOT_FOUND -> onNotFound();
-            case Sighting.Nothing.KEY_SPOILED -> onSpoiled();
-            case Sighting.Nothing.REJECTED -> onRejected();
-            case Sighting.Nothing.REFERENCE_TAKEN -> {
-                giveUp();
-                onNotFound();
-            }
-            case Sighting.Nothing.THROTTLED -> retry(0);
-            case Sighting.Nothing.STILL_RUNNING, Sighting.Nothing.NO_ANSWER -> {
-                markUnknown();
-                retry(0);
+            case Sighting.Throttled _, Sighting.Nothing _ -> onNoOperation(sighting, answered);
+        }
+    }
+
+    private void onDecided(Sighting.Decided decided) {
+        if (decided.succeeded() && driver.canary().wantsSample(askedMs)) {
+            driver.canary().add(call(), driver.loop().nowMs());
+        }
+        if (!decided.succeeded() && kind == OperationRef.Kind.REVERSAL) {
+            decline = decided;
+            startAfter(0);
+        } else {
+            driver.report(this, decided.toOutcome(ref()));
+        }
+    }
+
+    /**
+     * If an attempt gave the money back unseen, every later one is declined. So each decline searches for one attempt so
+     * far: the 1st, the 1st and 2nd, the 1st to 4th and so on, which comes back to each for as long as it takes.
+     */
+    private void searchForEarlierReversal(GatewayCall call, Sighting.Decided declined) {
+        OperationRef ref = call.ref();
+        int attempt = ref.attempt() - Integer.highestOneBit(ref.attempt()) + 1;
+        var earlier = new GatewayCall(
+                new OperationRef(kind, ref.owner(), ref.part(), attempt),
+                call.sinceMs(),
+                call.amount(),
+                call.currency(),
+                call.subject(),
+                call.reason());
+        driver.desk().gateway().search(earlier, sighting -> {
+            driver.desk().observe(sighting, askedMs);
+            activity = Activity.SAVING;
+            Sighting.Decided found = sighting instanceof Sighting.Decided made && made.succeeded() ? made : declined;
+            driver.report(this, found.toOutcome(ref));
+        });
+    }
+
+    private void onNoOperation(Sighting sighting, Activity answered) {
+        if (over) {
+            return;
+        }
+        if (sighting.result() == CallResult.MISMATCH) {
+            driver.desk().meters().log().mismatch(ref());
+        }
+        long nowMs = driver.loop().nowMs();
+        if (answered == Activity.SENDING) {
+            safety().onSent(sighting, nowMs);
+        } else if (answered == Activity.SEARCHING) {
+            Outcome.Result proved =
+                    safety().onLookedUp(sighting, askedMs, nowMs, driver.desk().safeWindowMs());
+            if (proved != null) {
+                driver.report(this, new Outcome(ref(), proved, ""));
+                return;
             }
         }
+        if (sighting instanceof Sighting.Throttled(long retryAfterMs)) {
+            retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
+        } else if (sighting == Sighting.Nothing.NOT_FOUND && !safety().hasStoppedSending()) {
+            startAfter(0);
+        } else {
+            markUnknown();
+            retry(0);
+        }
+    }
+
+    /** Returns false if the gateway has the operation, which then only the gateway can decide. */
+    boolean failByOperator() {
+        if (pending == null) {
+            safety().failByOperator();
+        }
+        return pending == null;
+    }
+
+    /** Whether a callback's operation is this call's. */
+    boolean isOwn(String operation, long fingerprint) {
+        return (pending == null || pending.equals(operation))
+                && driver.desk().gateway().fingerprint(call()) == fingerprint;
     }
 
     /** Its siblings' successes wait for its callback, but not beyond the first poll. */
@@ -179,43 +271,6 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
             pause(FIRST_POLL_MS);
         } else {
             retry(FIRST_POLL_MS);
-        }
-    }
-
-    /** Within the first window, a copy that is held up will meet the same error. Later it might run as new, so it is outwaited. */
-    private void onSpoiled() {
-        long nowMs = driver.loop().nowMs();
-        long lastRunMs = nowMs < firstWindowEndMs ? nowMs : lastSentMs + GatewayDesk.IN_FLIGHT_MS;
-        provableAtMs = lastRunMs + Gateway.SEARCH_LAG_MS + SLACK_MS;
-        markUnknown();
-        retry(Gateway.SEARCH_LAG_MS + SLACK_MS);
-    }
-
-    /** An earlier copy may have made the operation, so a search comes next. */
-    private void onRejected() {
-        firstRejectedMs = Math.min(firstRejectedMs, askedMs);
-        safeUntilMs = Long.MIN_VALUE;
-        if (askedMs - firstRejectedMs >= REJECTED_FOR_GOOD_MS) {
-            giveUp();
-        }
-        markUnknown();
-        retry(0);
-    }
-
-    /** The call will count as declined, unless a copy that is still held up makes the operation. */
-    private void giveUp() {
-        givenUp = true;
-        provableAtMs = lastSentMs + GatewayDesk.UNTIL_VISIBLE_MS + SLACK_MS;
-    }
-
-    private void onNotFound() {
-        if (provableAtMs == NEVER) {
-            safeUntilMs = askedMs + driver.desk().safeWindowMs();
-            startAfter(0);
-        } else if (askedMs < provableAtMs) {
-            retry(0);
-        } else if (!over) {
-            driver.report(this, new Outcome(ref(), givenUp ? Outcome.Result.DECLINED : Outcome.Result.KEY_DEAD, ""));
         }
     }
 

@@ -14,6 +14,13 @@ public sealed interface Sighting {
 
     record Pending(String operation) implements Sighting {}
 
+    /**
+     * The gateway is over its capacity, and this request had no effect.
+     *
+     * @param retryAfterMs how long it asks to be left alone, or 0
+     */
+    record Throttled(long retryAfterMs) implements Sighting {}
+
     /** None of these means that the operation failed. */
     enum Nothing implements Sighting {
         /** A search found none. A request that is held up may still make one. */
@@ -22,10 +29,10 @@ public sealed interface Sighting {
         KEY_SPOILED,
         /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
         REJECTED,
-        /** A search found only an operation for another amount, as when an id that a restore forgot is used anew. */
+        /** A look-up found only an operation with other terms, as when an id that a restore forgot is used anew. */
         REFERENCE_TAKEN,
-        /** The gateway is over its capacity. */
-        THROTTLED,
+        /** The answer shows another call's operation. It says nothing of this one. */
+        MISMATCH,
         /** An earlier request with this key is still running, as one of the last leader's may be. */
         STILL_RUNNING,
         /** No answer, or one that says nothing. */
@@ -33,7 +40,7 @@ public sealed interface Sighting {
     }
 
     default boolean isOperation() {
-        return !(this instanceof Nothing);
+        return this instanceof Decided || this instanceof Pending;
     }
 
     default Meters.CallResult result() {
@@ -42,8 +49,9 @@ public sealed interface Sighting {
             case Pending _ -> Meters.CallResult.PENDING;
             case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
             case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
-            case Nothing.REJECTED, Nothing.REFERENCE_TAKEN -> Meters.CallResult.REJECTED;
-            case Nothing.THROTTLED -> Meters.CallResult.THROTTLED;
+            case Nothing.REJECTED -> Meters.CallResult.REJECTED;
+            case Throttled _ -> Meters.CallResult.THROTTLED;
+            case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;
             case Nothing.STILL_RUNNING, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
         };
     }

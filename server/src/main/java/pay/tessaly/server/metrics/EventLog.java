@@ -28,6 +28,8 @@ public final class EventLog {
         REQUEST_DENIED(Level.WARN),
         REQUEST_FAILED(Level.ERROR),
         OUTCOME_UNKNOWN(Level.WARN),
+        GATEWAY_MISMATCH(Level.ERROR),
+        LATE_OPERATION(Level.ERROR),
         /** An everyday event, with a budget of its own so that it can't crowd out the next. */
         CHECKOUT_DECLINED(Level.INFO),
         CHECKOUT_COMPENSATED(Level.INFO);
@@ -79,7 +81,25 @@ public final class EventLog {
     }
 
     public void unknown(OperationRef ref) {
-        LoggingEventBuilder line = line(Event.OUTCOME_UNKNOWN);
+        aboutCall(Event.OUTCOME_UNKNOWN, ref, "the gateway gave no definite answer, and will be asked until it does");
+    }
+
+    public void mismatch(OperationRef ref) {
+        aboutCall(
+                Event.GATEWAY_MISMATCH,
+                ref,
+                "the gateway showed an operation that isn't this call's, which settles nothing");
+    }
+
+    public void lateOperation(OperationRef ref) {
+        aboutCall(
+                Event.LATE_OPERATION,
+                ref,
+                "a key that was given up made an operation, so the gateway is outside its bounds");
+    }
+
+    private void aboutCall(Event event, OperationRef ref, String message) {
+        LoggingEventBuilder line = line(event);
         if (line != null) {
             boolean payout = ref.kind() == OperationRef.Kind.PAYOUT;
             boolean transfer = payout || ref.kind() == OperationRef.Kind.REFUND;
@@ -88,7 +108,7 @@ public final class EventLog {
             with(line, "trace_id", traces.get(transfer ? Saga.key(ref.owner(), ref.part()) : ref.owner()))
                     .addKeyValue("operation", Json.name(ref.kind()))
                     .addKeyValue("attempt", ref.attempt())
-                    .log("the gateway gave no definite answer, and will be asked until it does");
+                    .log(message);
         }
     }
 

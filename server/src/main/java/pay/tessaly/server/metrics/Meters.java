@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.server.json.Json;
 
@@ -28,7 +29,8 @@ public final class Meters {
         ERROR,
         THROTTLED,
         NO_ANSWER,
-        REJECTED
+        REJECTED,
+        MISMATCH
     }
 
     /** The counters of one route. */
@@ -85,6 +87,11 @@ public final class Meters {
     public void called(CallResult result, long durationMs) {
         calls[result.ordinal()]++;
         callTimes.add(durationMs);
+    }
+
+    public void mismatchedCallback(OperationRef ref) {
+        calls[CallResult.MISMATCH.ordinal()]++;
+        log.mismatch(ref);
     }
 
     /** The gauge is called on this lane at every reading, until the task that this returns is run. */

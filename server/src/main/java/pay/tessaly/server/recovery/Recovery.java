@@ -159,7 +159,7 @@ public final class Recovery {
 
     /** The lost cluster can't have used a key before both the intent and the backup. */
     private void handOver(GatewayCall call) {
-        driver.inherit(new GatewayCall(
+        driver.inheritFromLostCluster(new GatewayCall(
                 call.ref(),
                 Math.min(call.sinceMs(), backupAtMs),
                 call.amount(),

@@ -12,11 +12,13 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.backup.Cuts;
 import pay.tessaly.server.gateway.Driver;
+import pay.tessaly.server.gateway.ManualSettlement;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.recovery.Recovery;
 
@@ -45,6 +47,7 @@ abstract class BookTenure implements Tenure, Effects {
                 site.desk(),
                 lane.loop(),
                 leader,
+                book::level,
                 command -> lane.router().write(site.shard().id(), command, _ -> {}));
         recovery = Recovery.ifNeeded(lane, leader, driver, site.desk().gateway());
         Consumer<GatewayCall> inherit = recovery == null ? driver::inherit : recovery::inherit;
@@ -58,6 +61,12 @@ abstract class BookTenure implements Tenure, Effects {
                 ? null
                 : Answer.unavailable("this needs every node to run release "
                         + command.since().release() + " or later");
+    }
+
+    /** A callback's outcome is followed by its operation's fingerprint. Only what the driver makes of it is logged. */
+    Answer calledBack(Outcome outcome, Decoder fingerprint) {
+        driver.calledBack(outcome, fingerprint.number());
+        return Answer.ok(Verdict.OK::writeReply);
     }
 
     /** Answers the queries that only this kind of shard knows. */
@@ -104,6 +113,8 @@ abstract class BookTenure implements Tenure, Effects {
             afterCut();
         } else if (query instanceof Query.OfRecovery asked) {
             reply.accept(Answer.ok(asked.query().answer(recovery)::writeReply));
+        } else if (query instanceof Query.Settle(ManualSettlement asked)) {
+            asked.carryOut(book, driver, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             site.desk().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));

@@ -68,6 +68,9 @@ final class CheckoutTenure extends BookTenure {
     @Override
     public @Nullable Answer screen(Decoder in, Encoder logged) {
         CheckoutCommand command = CheckoutCommand.read(in);
+        if (command instanceof CheckoutCommand.Settle(Outcome outcome) && in.remaining() > 0) {
+            return calledBack(outcome, in);
+        }
         Answer tooNew = refusalByLevel(command);
         return tooNew != null ? tooNew : screen(command, logged);
     }

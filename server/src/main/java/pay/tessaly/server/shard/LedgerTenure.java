@@ -8,6 +8,7 @@ import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -58,6 +59,9 @@ final class LedgerTenure extends BookTenure {
     @Override
     public @Nullable Answer screen(Decoder in, Encoder logged) {
         LedgerCommand command = LedgerCommand.read(in);
+        if (command instanceof LedgerCommand.Settle(Outcome outcome) && in.remaining() > 0) {
+            return calledBack(outcome, in);
+        }
         Answer tooNew = refusalByLevel(command);
         return tooNew != null ? tooNew : screen(command);
     }
@@ -86,7 +90,8 @@ final class LedgerTenure extends BookTenure {
                         asked,
                         ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, driver)),
                         site.lane().loop().wallMs());
-            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _, Query.OfRecovery _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _, Query.OfRecovery _, Query.Settle _ ->
+                Verdict.NOT_FOUND;
         };
     }
 }

@@ -10,6 +10,7 @@ import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.server.backup.CutQuery;
+import pay.tessaly.server.gateway.ManualSettlement;
 import pay.tessaly.server.recovery.RecoveryQuery;
 import pay.tessaly.server.verify.Head;
 
@@ -52,6 +53,8 @@ public sealed interface Query extends Encodable {
 
     record Inspect(InspectionQuery query) implements Query {}
 
+    record Settle(ManualSettlement asked) implements Query {}
+
     record Cut(CutQuery query) implements Query {}
 
     record OfRecovery(RecoveryQuery query) implements Query {}
@@ -70,6 +73,7 @@ public sealed interface Query extends Encodable {
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
             case Cut(CutQuery query) -> query.write(out.number(41));
             case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
+            case Settle(ManualSettlement asked) -> asked.write(out.number(51));
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -90,6 +94,7 @@ public sealed interface Query extends Encodable {
             case 50 -> new Inspect(InspectionQuery.read(in));
             case 41 -> new Cut(CutQuery.read(in));
             case 42 -> new OfRecovery(RecoveryQuery.read(in));
+            case 51 -> new Settle(ManualSettlement.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };
     }

@@ -17,6 +17,14 @@ calls:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
     answers: {200: StuckTransfers}
+  POST /v1/stuck-calls/settle:
+    operationId: settleStuckCall
+    summary: Settle a stuck gateway call by an operator's word
+    description: >-
+      A success is checked at the gateway. A failure stops the call's requests and outwaits the last, and an operation
+      that shows up meanwhile still counts. After a 202, repeat it with the answer's attempt until it gives 200.
+    body: CallFinding
+    answers: {200: SettledCall, 202: SettledCall}
   GET /v1/recent-checkouts:
     operationId: listRecentCheckouts
     summary: The checkouts that changed last
@@ -81,10 +89,26 @@ schemas:
     type: object
     required: [cause, detail, for_ms, open_calls]
     properties:
-      cause: {type: string, examples: [gateway_not_answering, gateway_pending, ledger, capture_request]}
+      cause: {type: string, examples: [gateway_not_answering, gateway_pending, needs_operator, ledger, capture_request]}
       detail: {type: string}
       for_ms: {$ref: Count}
       open_calls: {type: integer}
+      references: {type: array, items: {type: string}, description: "The open calls' references at the gateway."}
+  CallFinding:
+    type: object
+    required: [reference, outcome]
+    properties:
+      reference: {type: string}
+      attempt: {type: integer, minimum: 1, description: "The latest, unless given."}
+      outcome: {type: string, enum: [succeeded, failed]}
+      gateway_operation: {type: string, description: "The gateway's id, for a call that succeeded."}
+  SettledCall:
+    type: object
+    required: [status, attempt]
+    properties:
+      status: {type: string, enum: [open, succeeded, declined, replaced]}
+      attempt: {type: integer}
+      gateway_operation: {type: string}
   Operation:
     type: object
     required: [kind, amount, attempt, reference, status]

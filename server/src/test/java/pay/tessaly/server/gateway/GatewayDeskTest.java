@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.http.Headers;
@@ -50,7 +51,7 @@ class GatewayDeskTest {
         HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
         var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"));
         var desk = new GatewayDesk(loop, gateway, () -> 86_400_000, new Meters(loop));
-        var driver = new Driver(desk, loop, new SureLeader(), _ -> {});
+        var driver = new Driver(desk, loop, new SureLeader(), () -> FeatureLevel.LATEST, _ -> {});
         for (int i = 0; i < 100; i++) {
             driver.start(new GatewayCall(
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));

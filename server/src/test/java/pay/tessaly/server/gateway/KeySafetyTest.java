@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.HttpClient;
-import pay.tessaly.server.gateway.GatewayTerms.Proof;
 
 /** A key is sent again only to a gateway that still knows it. */
 class KeySafetyTest {
@@ -29,32 +28,23 @@ class KeySafetyTest {
     }
 
     @Test
-    void aNewAddressIsTakenOnTrustOnlyByAClusterOfTheFirstReleaseThatHasNoMarkYet() {
-        GatewayTerms renamed = list("a,renamed");
-        assertThat(renamed.proofOf(0, FOUNDED)).isEqualTo(Proof.NONE_NEEDED);
-        assertThat(renamed.proofOf(1, FOUNDED)).isEqualTo(Proof.IMPOSSIBLE);
-        assertThat(renamed.proofOf(1, Map.of("gateways", "a,b"))).isEqualTo(Proof.NONE_NEEDED);
-        assertThat(renamed.proofOf(1, Map.of("gateways", "a,b", GatewayTerms.markSetting(1), "op_1")))
-                .isEqualTo(Proof.BY_MARK);
-    }
-
-    @Test
     void aNodeUsesTheShorterOfItsOwnKeyLifetimeAndTheClusters() {
         assertThat(GatewayTerms.agreedKeyTtlMs(86_400_000, FOUNDED)).isEqualTo(40_000);
-        assertThat(GatewayTerms.agreedKeyTtlMs(40_000, new GatewayTerms(List.of("a"), 900_000).settings()))
+        assertThat(GatewayTerms.agreedKeyTtlMs(40_000, new GatewayTerms(List.of("a"), 900_000, false).settings()))
                 .isEqualTo(40_000);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {40_000, 68_000, 900_000, 86_400_000})
     void theSafeWindowAllowsForAClockThatIsTwoPercentSlow(long keyTtlMs) {
-        long windowMs = GatewayDesk.safeWindowMs(keyTtlMs);
-        long lastArrivalMs = (windowMs + HttpClient.UNWRITTEN_MS_MAX) * 102 / 100 + Gateway.HELD_UP_MS;
+        GatewayProfile profile = new HttpGateway(List.of(), "key", new References("test")).profile();
+        long windowMs = profile.replayWindowMs(keyTtlMs);
+        long lastArrivalMs = (windowMs + HttpClient.UNWRITTEN_MS_MAX) * 102 / 100 + profile.heldUpMs();
         assertThat(windowMs).isPositive();
-        assertThat(Gateway.SEARCH_LAG_MS + lastArrivalMs).isLessThan(keyTtlMs);
+        assertThat(profile.searchLagMs() + lastArrivalMs).isLessThan(keyTtlMs);
     }
 
     private static GatewayTerms list(String addresses) {
-        return new GatewayTerms(List.of(addresses.split(",")), 40_000);
+        return new GatewayTerms(List.of(addresses.split(",")), 40_000, false);
     }
 }

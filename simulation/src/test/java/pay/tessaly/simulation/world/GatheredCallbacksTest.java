@@ -58,6 +58,25 @@ class GatheredCallbacksTest {
     }
 
     @Test
+    void aCallbackWithOtherTermsSettlesNothingAndIsCounted() {
+        callBack("a");
+        callBack("b");
+
+        callBack("c", 501);
+
+        time.passMs(500);
+        assertThat(savedCaptures()).containsExactly("open", "open", "open");
+        List<Response> scraped = new ArrayList<>();
+        callers.getLast()
+                .handle(
+                        Request.get("/metrics", Headers.of("authorization", "Bearer " + Client.ADMIN_KEY)),
+                        scraped::add);
+        time.passMs(50);
+        assertThat(scraped.getFirst().bodyText()).contains("gateway_calls_total{result=\"mismatch\"} 1");
+        expectCompletedOnce(3000);
+    }
+
+    @Test
     void aRepeatedCallbackDoesNotCountAsASibling() {
         IntStream.range(0, 3).forEach(_ -> callBack("a"));
         callBack("b");
@@ -106,14 +125,20 @@ class GatheredCallbacksTest {
 
     /** Returns once a node has acknowledged it. */
     private void callBack(String seller) {
+        callBack(seller, 500);
+    }
+
+    private void callBack(String seller, long amount) {
         OperationRecord capture = succeeded(OperationType.CAPTURE).stream()
                 .filter(each -> seller.equals(each.seller()))
                 .findFirst()
                 .orElseThrow();
         String reference =
                 captures().get(SELLERS.indexOf(seller)).path("reference").asString();
-        byte[] body = """
-                {"operation": {"id": "%s", "type": "capture", "reference": "%s", "status": "succeeded"}}""".formatted(capture.id(), reference).getBytes(UTF_8);
+        byte[] body =
+                """
+                {"operation": {"id": "%s", "type": "capture", "reference": "%s", "status": "succeeded",
+                 "amount": %d, "currency": "USD", "parent": "%s"}}""".formatted(capture.id(), reference, amount, capture.parent()).getBytes(UTF_8);
         String timestamp = Long.toString(world.gateway().nowUs() / 1_000_000);
         String signature = new WebhookSecret(CardGateway.WEBHOOK_SECRET).sign(seller, timestamp, body);
         Headers headers =
