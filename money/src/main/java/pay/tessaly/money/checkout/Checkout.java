@@ -8,6 +8,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -121,7 +122,12 @@ public final class Checkout implements Saga {
         if (step == null || !step.settle(outcome, context.nowMs())) {
             return false;
         }
-        if (step.isOpen()) {
+        if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
+            context.clawbacks().review(this, leg, false, context);
+        }
+        if (kind == Kind.REVERSAL && !step.hasSucceeded() && !isReversalDue(leg)) {
+            step.waive();
+        } else if (step.isOpen()) {
             steps.ifOpen(kind, leg, context.effects()::opened);
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
             steps.open(kind, leg, context);
@@ -142,6 +148,21 @@ public final class Checkout implements Saga {
         }
         advance(context);
         return true;
+    }
+
+    /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */
+    void clawedBack(boolean captureFailed, Context context) {
+        if (phase.isUndecided() || phase == Phase.UNDOING) {
+            if (captureFailed) {
+                giveUp(Reason.CAPTURE_DECLINED);
+            }
+            advance(context);
+        }
+    }
+
+    private boolean isReversalDue(int leg) {
+        return steps.reversal(leg).withheldNext()
+                < order.legs().get(leg).split().amount();
     }
 
     private void giveUp(Reason why) {
@@ -178,6 +199,9 @@ public final class Checkout implements Saga {
     /** Sellers are credited only now, so money that may still be given back can never be paid out. */
     private Phase postSales(Context context) {
         for (int leg = 0; leg < order.legCount(); leg++) {
+            if (steps.reversal(leg).isReduced()) {
+                context.clawbacks().review(this, leg, true, context);
+            }
             post(EntryKind.SALE, leg, steps.capture(leg), context);
         }
         return Phase.POSTING;
@@ -189,8 +213,12 @@ public final class Checkout implements Saga {
             steps.open(Kind.VOID, NO_LEG, context);
         }
         for (int leg = 0; leg < order.legCount(); leg++) {
-            if (steps.capture(leg).hasSucceeded() && steps.reversal(leg).isUnused()) {
+            Step reversal = steps.reversal(leg);
+            if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
                 post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
+                reversal.waive();
+            }
+            if (reversal.isWaived() && isReversalDue(leg)) {
                 steps.open(Kind.REVERSAL, leg, context);
             }
         }
@@ -199,8 +227,10 @@ public final class Checkout implements Saga {
 
     private void post(EntryKind kind, int leg, Step step, Context context) {
         Order.Leg sold = order.legs().get(leg);
+        Split split =
+                step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
         unposted++;
-        context.post(new Entry(kind, sold.seller(), order.currency(), sold.split(), id, "", step.operation()), this);
+        context.post(new Entry(kind, sold.seller(), order.currency(), split, id, "", step.operation()), this);
     }
 
     @Override

@@ -5,7 +5,7 @@ import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
-record Context(long nowMs, Outbox outbox, Effects effects) {
+record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks) {
     void post(Entry entry, @Nullable Checkout waiting) {
         effects.queued(outbox.add(entry, waiting));
     }

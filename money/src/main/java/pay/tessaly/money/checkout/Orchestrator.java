@@ -13,7 +13,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
@@ -30,6 +29,7 @@ public final class Orchestrator implements Book {
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
     private final Outbox outbox;
+    private final Clawbacks clawbacks;
     private FeatureLevel level = FeatureLevel.V0_2;
 
     public Orchestrator(Archive archive, int ledgerShards) {
@@ -37,11 +37,12 @@ public final class Orchestrator implements Book {
         refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
         refundable = new Refundable(archive);
         outbox = new Outbox(ledgerShards);
+        clawbacks = new Clawbacks(this, refundable);
     }
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects);
+        Context context = new Context(nowMs, outbox, effects, clawbacks);
         return switch (CheckoutCommand.read(command)) {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
@@ -110,7 +111,7 @@ public final class Orchestrator implements Book {
             return;
         }
         Entry entry = owed.entry();
-        if (entry.kind() == EntryKind.CHARGEBACK || entry.kind().isAboutBreak()) {
+        if (entry.kind().isFromReconciliation()) {
             return;
         }
         if (entry.transfer().isEmpty()) {
@@ -160,7 +161,7 @@ public final class Orchestrator implements Book {
         if (leg < 0) {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
-        Refund refund = Refund.start(key, checkout, leg, asked.amount(), refundable, context);
+        Refund refund = Refund.start(key, checkout, leg, asked.amount(), refundable, level, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -198,7 +199,17 @@ public final class Orchestrator implements Book {
         return refundable;
     }
 
-    /** Queues a chargeback's or a break's entry, which no saga waits for. */
+    public Clawbacks clawbacks() {
+        return clawbacks;
+    }
+
+    /** Books what the gateway says of a checkout that this shard has. */
+    public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
+        Context context = new Context(nowMs, outbox, effects, clawbacks);
+        change(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
+    }
+
+    /** Queues an entry that no saga waits for. */
     public void post(Entry entry) {
         outbox.add(entry, null);
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.ledger.Split;
@@ -14,7 +15,7 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 
 /**
- * Gives back part of one leg of a completed checkout.
+ * Gives back part of one leg of a checkout whose completion is decided.
  *
  * <pre>
  * (asked) ─ allowed: reserve ─► PENDING ─ succeeded, and posted ─► SUCCEEDED
@@ -52,19 +53,26 @@ public final class Refund implements Saga {
         this.split = split;
     }
 
-    static Refund start(String key, Checkout checkout, int leg, long amount, Refundable refundable, Context context) {
+    static Refund start(
+            String key,
+            Checkout checkout,
+            int leg,
+            long amount,
+            Refundable refundable,
+            FeatureLevel level,
+            Context context) {
         Order order = checkout.order();
         Order.Leg sold = order.legs().get(leg);
         String capture = checkout.steps().capture(leg).operation();
         Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
-        Split left = refundable.left(checkout.key(), sold);
-        if (checkout.phase() != Checkout.Phase.COMPLETED) {
-            refund.phase = Phase.CHECKOUT_NOT_COMPLETED;
-        } else if (amount > left.amount()) {
-            refund.phase = Phase.EXCEEDS_CAPTURED;
+        // A checkout that is posting will complete, and its sale is ahead of this refund in the seller's outbox queue.
+        boolean isSold = checkout.phase() == Checkout.Phase.COMPLETED
+                || (checkout.phase() == Checkout.Phase.POSTING && level.atLeast(FeatureLevel.V0_3));
+        Split share = isSold ? refundable.take(checkout.key(), sold, amount, level) : null;
+        if (share == null) {
+            refund.phase = isSold ? Phase.EXCEEDS_CAPTURED : Phase.CHECKOUT_NOT_COMPLETED;
         } else {
-            refund.split = left.share(amount);
-            refundable.take(checkout.key(), sold.seller(), refund.split);
+            refund.split = share;
             refund.post(EntryKind.REFUND_RESERVED, "", context);
             refund.step.open(context.nowMs());
             refund.forEachOpenCall(context.effects()::opened);
@@ -78,8 +86,10 @@ public final class Refund implements Saga {
         }
         if (step.hasSucceeded()) {
             post(EntryKind.REFUND_PAID, step.operation(), context);
+            context.clawbacks().review(Saga.ownerOf(key), seller, context);
         } else if (step.isDeclined()) {
             refundable.giveBack(Saga.ownerOf(key), seller, split);
+            context.clawbacks().review(Saga.ownerOf(key), seller, context);
             post(EntryKind.REFUND_FAILED, "", context);
         }
         forEachOpenCall(context.effects()::opened);

@@ -1,32 +1,45 @@
 package pay.tessaly.money.checkout;
 
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.ledger.ProRata;
 import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.Stored;
 
 /** How much of each leg can still be refunded. A refund counts from its reservation, so racing ones can't overshoot. */
 public record Refundable(Archive archive) {
-    public Split left(String checkout, Order.Leg leg) {
-        return leg.split().minus(taken(checkout, leg.seller()));
+    public long left(String checkout, Order.Leg leg) {
+        return find(checkout, leg.seller()).refundable(leg.split());
     }
 
-    public void take(String checkout, String seller, Split share) {
-        archive.append(
-                Stored.REFUNDABLE,
-                key(checkout, seller),
-                taken(checkout, seller).plus(share));
+    /** Gives the amount's fee and tax, or null if that much isn't left. */
+    public @Nullable Split take(String checkout, Order.Leg leg, long amount, FeatureLevel level) {
+        LegBalance balance = find(checkout, leg.seller());
+        if (amount > balance.refundable(leg.split())) {
+            return null;
+        }
+        Split share = level.atLeast(FeatureLevel.V0_3)
+                ? ProRata.next(leg.split(), balance.refunded, amount)
+                : leg.split().minus(balance.refunded).share(amount);
+        balance.refunded = balance.refunded.plus(share);
+        save(checkout, leg.seller(), balance);
+        return share;
     }
 
     void giveBack(String checkout, String seller, Split share) {
-        archive.append(
-                Stored.REFUNDABLE,
-                key(checkout, seller),
-                taken(checkout, seller).minus(share));
+        LegBalance balance = find(checkout, seller);
+        balance.refunded = balance.refunded.minus(share);
+        save(checkout, seller, balance);
     }
 
-    private Split taken(String checkout, String seller) {
+    LegBalance find(String checkout, String seller) {
         Archive.Item item = archive.find(key(checkout, seller));
-        return item == null ? Split.whole(0) : Split.read(item.value());
+        return item == null ? new LegBalance() : LegBalance.read(item.value());
+    }
+
+    void save(String checkout, String seller, LegBalance balance) {
+        archive.append(Stored.REFUNDABLE, key(checkout, seller), balance);
     }
 
     private static String key(String checkout, String seller) {

@@ -14,7 +14,11 @@ public enum Account {
     ADJUSTMENTS("platform:adjustments"),
     /** Holds what reconciliation found, until someone decides whose it is. */
     SUSPENSE("platform:suspense"),
-    WRITE_OFFS("platform:write_offs");
+    WRITE_OFFS("platform:write_offs"),
+    /** What the gateway has charged for itself. */
+    GATEWAY_FEES("platform:gateway_fees"),
+    /** What has moved between the gateway and the platform's own bank account. */
+    BANK("platform:bank");
 
     public static final List<Account> ALL = List.of(values());
 

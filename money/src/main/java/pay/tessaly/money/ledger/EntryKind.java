@@ -45,7 +45,24 @@ public enum EntryKind {
     BREAK_GAIN(new Move(SUSPENSE, WRITE_OFFS, Part.WHOLE)),
     BREAK_LOSS(new Move(WRITE_OFFS, SUSPENSE, Part.WHOLE)),
     BREAK_CREDITED(new Move(SUSPENSE, PAYABLE, Part.WHOLE)),
-    BREAK_CHARGED(new Move(PAYABLE, SUSPENSE, Part.WHOLE));
+    BREAK_CHARGED(new Move(PAYABLE, SUSPENSE, Part.WHOLE)),
+    CHARGEBACK_REVERSED(new Move(CLEARING, PAYABLE, Part.WHOLE)),
+    /** Undoes a sale whose money never came. */
+    CAPTURE_FAILED(
+            new Move(PAYABLE, CLEARING, Part.NET_OF_TAX),
+            new Move(TAX, CLEARING, Part.TAX),
+            new Move(FEES, PAYABLE, Part.FEE)),
+    /** Undoes a refund that was paid, and came back. */
+    REFUND_RETURNED(
+            new Move(CLEARING, PAYABLE, Part.NET_OF_TAX),
+            new Move(CLEARING, TAX, Part.TAX),
+            new Move(PAYABLE, FEES, Part.FEE)),
+    /** The gateway took back money that was due to the shopper anyway, or that no seller has been credited with. */
+    CLAWBACK_HELD(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    CLAWBACK_RELEASED(new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
+    GATEWAY_FEE(new Move(Account.GATEWAY_FEES, CLEARING, Part.WHOLE)),
+    TRANSFER_TO_BANK(new Move(Account.BANK, CLEARING, Part.WHOLE)),
+    TRANSFER_FROM_BANK(new Move(CLEARING, Account.BANK, Part.WHOLE));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -76,6 +93,11 @@ public enum EntryKind {
 
     public List<Move> moves() {
         return moves;
+    }
+
+    /** Whether it follows from the gateway's own record, so that no saga waits for it. */
+    public boolean isFromReconciliation() {
+        return compareTo(CHARGEBACK) >= 0 && compareTo(TRANSFER_FROM_BANK) <= 0;
     }
 
     /** Such an entry's transfer is the break's id, a colon and its cause. */

@@ -129,9 +129,13 @@ public final class Ledger implements Book {
         return finance;
     }
 
-    public void markReturned(String key) {
+    public void markReturned(String key, long amount) {
         Payout payout = requireNonNull(payouts.find(key));
-        payout.markReturned();
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            payout.addReturn(amount);
+        } else {
+            payout.markReturned();
+        }
         payouts.changed(payout, Effects.NONE);
     }
 

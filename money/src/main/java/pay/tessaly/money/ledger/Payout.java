@@ -24,6 +24,9 @@ import pay.tessaly.money.saga.Step;
  * </pre>
  */
 public final class Payout implements Saga {
+    /** In the binary form it comes before the phase, and is no phase's number. */
+    private static final int RETURNS_FOLLOW = 100;
+
     public enum Phase {
         PENDING,
         PAID,
@@ -42,6 +45,11 @@ public final class Payout implements Saga {
     private final long createdAtMs;
     private Phase phase = Phase.PENDING;
     private Step step = new Step();
+
+    /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
+    private int returns;
+
+    private long returnedAmount;
 
     Payout(String seller, String id, String currency, long amount, long createdAtMs) {
         this.seller = seller;
@@ -86,6 +94,23 @@ public final class Payout implements Saga {
         phase = Phase.RETURNED;
     }
 
+    void addReturn(long part) {
+        Invariant.check(part <= returnable(), "no more comes back than was paid");
+        phase = Phase.RETURNED;
+        returns++;
+        returnedAmount += part;
+    }
+
+    /** How much the bank can still send back. */
+    public long returnable() {
+        return phase == Phase.PAID || returns > 0 ? amount - returnedAmount : 0;
+    }
+
+    /** It is 0 if unknown. */
+    public long returnedAmount() {
+        return returnedAmount;
+    }
+
     private Entry entry(EntryKind kind, String operation) {
         return new Entry(kind, seller, currency, Split.whole(amount), "", id, operation);
     }
@@ -104,7 +129,7 @@ public final class Payout implements Saga {
 
     @Override
     public int version() {
-        return phase == Phase.RETURNED ? 3 : Saga.super.version();
+        return phase == Phase.RETURNED ? 2 + Math.max(1, returns) : Saga.super.version();
     }
 
     @Override
@@ -134,11 +159,20 @@ public final class Payout implements Saga {
 
     @Override
     public void write(Encoder out) {
-        step.write(out.text(currency).number(amount).number(createdAtMs).choice(phase));
+        out.text(currency).number(amount).number(createdAtMs);
+        if (returns > 0) {
+            out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount);
+        }
+        step.write(out.choice(phase));
     }
 
     public static Payout read(String key, Decoder in) {
         Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), in.number());
+        if (in.fork().number() == RETURNS_FOLLOW) {
+            in.number();
+            payout.returns = in.count();
+            payout.returnedAmount = in.number();
+        }
         payout.phase = in.choice(Phase.ALL);
         payout.step = Step.read(in);
         return payout;

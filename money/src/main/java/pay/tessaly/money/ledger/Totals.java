@@ -13,6 +13,9 @@ public final class Totals implements Encodable {
     private static final int CREDITS = 2;
     static final int SELLER_WORDS = Account.PER_SELLER * WORDS_PER_ACCOUNT;
 
+    /** Later accounts are written only once they are used, so that release 0.2 can read the totals until then. */
+    private static final int FIRST_LEVEL_WORDS = Account.GATEWAY_FEES.ordinal() * WORDS_PER_ACCOUNT;
+
     /** For each account: the low and high word of its debits, then of its credits. */
     private final long[] words;
 
@@ -87,8 +90,12 @@ public final class Totals implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.number(length);
-        for (int i = 0; i < length; i++) {
+        int count = length;
+        while (count > FIRST_LEVEL_WORDS && words[first + count - 1] == 0) {
+            count--;
+        }
+        out.number(count);
+        for (int i = 0; i < count; i++) {
             out.number(words[first + i]);
         }
     }

@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.Stored;
 
 /** A movement that this shard has on record, and whom it concerns. A payout has no checkout. */
 public record Booked(Movement movement, String checkout, String seller) implements Encodable {
-    /** Lists the movements in a record of the archive. Over the whole archive, each is listed once. */
+    /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */
     public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
         switch (item.kind()) {
             case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
@@ -29,7 +29,12 @@ public record Booked(Movement movement, String checkout, String seller) implemen
                     forEachIn(saga, action);
                 }
             }
-            case Stored.LATE_FACT -> action.accept(LateFact.read(item.value()).booked());
+            case Stored.LATE_FACT -> {
+                Booked fact = LateFact.read(item.value()).booked();
+                if (!fact.movement.type().isFailure()) {
+                    action.accept(fact);
+                }
+            }
             default -> {}
         }
     }
@@ -108,7 +113,8 @@ public record Booked(Movement movement, String checkout, String seller) implemen
             String seller,
             Consumer<Booked> action) {
         if (step.hasSucceeded()) {
-            action.accept(new Booked(new Movement(step.operation(), type, currency, amount, ""), checkout, seller));
+            action.accept(new Booked(
+                    new Movement(step.operation(), type, currency, amount - step.withheld(), ""), checkout, seller));
         }
     }
 

@@ -1,6 +1,7 @@
 package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.OperationRef;
@@ -16,6 +17,8 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
         NEVER
     }
 
+    FeatureLevel level();
+
     void post(Entry entry, long nowMs);
 
     /** Whether such an entry has yet to reach the ledger. */
@@ -28,7 +31,10 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
 
     Fit fit(Movement fact, OperationRef parent);
 
-    /** Books a late fact that fits now. Returns the part of its amount that is no seller's to bear. */
+    /** Whom a late fact that fits concerns. */
+    String sellerOf(OperationRef parent);
+
+    /** Books a late fact that fits now. Returns the part of its amount that is left for a break to take. */
     long book(Movement fact, OperationRef parent, long nowMs);
 
     static boolean hasOpenCall(Book book) {

@@ -10,6 +10,8 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.ledger.Split;
@@ -41,20 +43,93 @@ public final class Breaks implements Encodable {
         String operationKey = "!operation:" + found.either().id();
         Archive.Item indexed = archive.find(operationKey);
         Break earlier = indexed == null ? null : find(indexed.value().count());
-        Difference whole = earlier == null ? null : earlier.difference().completedBy(found);
+        Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
+        Difference single = requireNonNull(named(found));
         if (earlier != null && whole != null) {
             moveFromSuspense(earlier, -1, nowMs);
             moveToSuspense(earlier, -1, cleared, nowMs);
-            boolean agrees = whole.amounts().isEmpty();
+            boolean agrees = isNothing(whole);
             Break merged = earlier.changed(whole, agrees ? Break.Resolution.MATCHED : Break.Resolution.OPEN, "", nowMs);
             moveToSuspense(save(merged), 1, cleared, nowMs);
-        } else if (!found.amounts().isEmpty()) {
+        } else if (!isNothing(single)) {
             boolean repeated = earlier != null && found.inLedger() == null;
-            add(repeated ? found.because(Difference.Cause.DUPLICATE) : found, cleared, nowMs);
+            add(repeated ? found.because(Difference.Cause.DUPLICATE) : single, cleared, nowMs);
             if (earlier == null) {
                 archive.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
             }
         }
+    }
+
+    private @Nullable Difference named(@Nullable Difference found) {
+        return found != null && found.isRetyped() && books.level().atLeast(FeatureLevel.V0_3)
+                ? found.because(Difference.Cause.WRONG_TYPE)
+                : found;
+    }
+
+    private static boolean isNothing(Difference found) {
+        return found.amounts().isEmpty() && found.cause() != Difference.Cause.WRONG_TYPE;
+    }
+
+    /**
+     * Keeps a leg's excess in one break. What was booked for its earlier amount is taken back, under the id of the
+     * operation that changed it, so that each operation's entries still add up to its row. The totals get each fact whole
+     * elsewhere, so the excess isn't counted apart.
+     */
+    int restate(int number, Clawbacks.Excess excess, long nowMs) {
+        Clawbacks.Fact cause = excess.cause();
+        Difference now = new Difference(
+                excess.amount() > 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.UNDER_REFUNDED,
+                new Movement(
+                        cause.operation(),
+                        Movement.Type.valueOf(cause.kind().name()),
+                        excess.currency(),
+                        cause.amount(),
+                        cause.capture()),
+                null,
+                "",
+                cause.checkout(),
+                cause.seller());
+        Break earlier = number == 0 ? null : find(number);
+        if (earlier == null) {
+            add(now, new Sums(), nowMs);
+            return count;
+        }
+        moveFromSuspense(earlier, -1, nowMs);
+        post(earlier, cause.operation(), -1, EntryKind.BREAK_SURPLUS, EntryKind.BREAK_SHORTFALL, nowMs);
+        if (excess.amount() == 0) {
+            save(earlier.changed(earlier.difference(), Break.Resolution.MATCHED, "", nowMs));
+        } else {
+            moveToSuspense(save(earlier.changed(now, Break.Resolution.OPEN, "", nowMs)), 1, new Sums(), nowMs);
+        }
+        return number;
+    }
+
+    /**
+     * Resolves the break of a row that wasn't understood, now that an operator has said which way its money went.
+     *
+     * @param cleared gets what the entries add to the clearing account
+     */
+    Reply resolveUnknown(ReconcileCommand.ResolveUnknown asked, Sums cleared, long nowMs) {
+        Break found = find(asked.number());
+        if (found == null) {
+            return Verdict.NOT_FOUND;
+        }
+        Difference row = found.difference();
+        if (row.cause() != Difference.Cause.UNKNOWN_ROW || !canResolve(found, asked.how())) {
+            return Reply.of(found);
+        }
+        Difference known = new Difference(
+                row.cause(), row.either().as(asked.type()), null, row.reference(), row.checkout(), row.seller());
+        Break resolved = save(found.changed(known, asked.how(), asked.note(), nowMs));
+        moveToSuspense(resolved, 1, cleared, nowMs);
+        moveFromSuspense(resolved, 1, nowMs);
+        return Reply.of(resolved);
+    }
+
+    private static boolean canResolve(Break found, Break.Resolution how) {
+        return found.isOpen()
+                && !(how == Break.Resolution.SELLER
+                        && found.difference().seller().isEmpty());
     }
 
     /** Books a break that no later record can complete. */
@@ -70,9 +145,7 @@ public final class Breaks implements Encodable {
         if (found == null) {
             return Verdict.NOT_FOUND;
         }
-        if (found.isOpen()
-                && !(how == Break.Resolution.SELLER
-                        && found.difference().seller().isEmpty())) {
+        if (canResolve(found, how) && found.difference().cause() != Difference.Cause.UNKNOWN_ROW) {
             found = save(found.changed(found.difference(), how, note, nowMs));
             moveFromSuspense(found, 1, nowMs);
         }
@@ -93,6 +166,10 @@ public final class Breaks implements Encodable {
     }
 
     private void post(Break about, int sign, EntryKind ifMore, EntryKind ifLess, long nowMs) {
+        post(about, about.difference().either().id(), sign, ifMore, ifLess, nowMs);
+    }
+
+    private void post(Break about, String operation, int sign, EntryKind ifMore, EntryKind ifLess, long nowMs) {
         Difference difference = about.difference();
         difference
                 .amounts()
@@ -104,7 +181,7 @@ public final class Breaks implements Encodable {
                                 Split.whole(Math.abs(amount)),
                                 difference.checkout(),
                                 about.label(),
-                                difference.either().id()),
+                                operation),
                         nowMs));
     }
 

@@ -3,16 +3,25 @@ package pay.tessaly.money.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.EntryKind;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
 
-/** A checkout shard's records. Its late facts are chargebacks. */
-public record CheckoutBooks(Orchestrator shard) implements Books {
+/**
+ * A checkout shard's records. Its late facts are chargebacks, won disputes, and captures and refunds that fail late.
+ *
+ * @param effects those of the replica as it is now, since a late fact can start calls
+ */
+public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) implements Books {
     /** Held checkouts move no money, but looking through many would stall the shard. */
     private static final int MAX_CHECKOUTS_LOOKED_AT = 5000;
 
@@ -39,54 +48,81 @@ public record CheckoutBooks(Orchestrator shard) implements Books {
     }
 
     @Override
+    public FeatureLevel level() {
+        return shard.level();
+    }
+
+    /** A fact is matched by its parent. Its reference only says where to look, and other operations may have it too. */
+    @Override
     public Fit fit(Movement fact, OperationRef parent) {
-        if (fact.type() != Movement.Type.CHARGEBACK
-                || parent.kind() != OperationRef.Kind.CAPTURE
-                || !(shard.find(parent.owner()) instanceof Checkout checkout)) {
-            return Fit.NEVER;
+        if (!level().atLeast(FeatureLevel.V0_3)) {
+            return new FirstLevelChargebacks(shard).fit(fact, parent);
         }
-        if (!checkout.isFinal()) {
-            return Fit.LATER;
-        }
-        int leg = checkout.order().legOf(parent.part());
-        if (leg < 0
-                || !checkout.steps().capture(leg).hasSucceeded()
-                || !checkout.steps().capture(leg).operation().equals(fact.parent())
+        boolean fitsKind = switch (fact.type()) {
+            case CHARGEBACK, CHARGEBACK_REVERSAL, CAPTURE_FAILURE -> parent.kind() == OperationRef.Kind.CAPTURE;
+            case REFUND_FAILURE ->
+                parent.kind() == OperationRef.Kind.REFUND || parent.kind() == OperationRef.Kind.REVERSAL;
+            default -> false;
+        };
+        if (!fitsKind
+                || !(shard.find(parent.owner()) instanceof Checkout checkout)
                 || !checkout.order().currency().equals(fact.currency())) {
             return Fit.NEVER;
         }
-        // A refund that is under way may yet be declined, and then nothing was given back twice.
-        boolean undecided = fact.amount() > left(checkout, leg).amount()
-                && shard.openRefunds().stream()
-                        .anyMatch(refund -> refund.seller().equals(parent.part())
-                                && Saga.ownerOf(refund.key()).equals(parent.owner()));
-        return undecided ? Fit.LATER : Fit.NOW;
+        int leg = checkout.order().legOf(sellerOf(parent));
+        if (leg < 0) {
+            return Fit.NEVER;
+        }
+        Step step = parent.kind() == OperationRef.Kind.REVERSAL
+                ? checkout.steps().reversal(leg)
+                : checkout.steps().capture(leg);
+        long amount = checkout.order().legs().get(leg).split().amount() - step.withheld();
+        if (refundOf(parent) instanceof Refund refund) {
+            step = refund.step();
+            amount = refund.split().amount();
+        }
+        if (step.isUnused() && !checkout.isFinal()) {
+            return Fit.LATER;
+        }
+        boolean isOwn = step.hasSucceeded() && step.operation().equals(fact.parent());
+        // A chargeback may overtake its capture's answer, and must count before that answer can start a refund.
+        boolean fits = fact.type().isFailure() ? isOwn && fact.amount() == amount : isOwn || step.isOpen();
+        return fits && shard.clawbacks().admits(clawback(fact, parent, checkout)) ? Fit.NOW : Fit.NEVER;
     }
 
-    /** The seller bears what wasn't refunded yet, and that much can't be refunded any more. */
+    @Override
+    public String sellerOf(OperationRef parent) {
+        return parent.kind() != OperationRef.Kind.REFUND
+                ? parent.part()
+                : refundOf(parent) instanceof Refund refund ? refund.seller() : "";
+    }
+
+    private @Nullable Saga refundOf(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.REFUND ? shard.find(Saga.key(ref.owner(), ref.part())) : null;
+    }
+
     @Override
     public long book(Movement fact, OperationRef parent, long nowMs) {
-        Checkout checkout = (Checkout) requireNonNull(shard.find(parent.owner()));
-        Split left = left(checkout, checkout.order().legOf(parent.part()));
-        long covered = Math.min(fact.amount(), left.amount());
-        if (covered > 0) {
-            shard.refundable().take(parent.owner(), parent.part(), left.share(covered));
-            shard.post(new Entry(
-                    EntryKind.CHARGEBACK,
-                    parent.part(),
-                    fact.currency(),
-                    Split.whole(covered),
-                    parent.owner(),
-                    "",
-                    fact.id()));
+        if (!level().atLeast(FeatureLevel.V0_3)) {
+            return new FirstLevelChargebacks(shard).book(fact, parent);
         }
-        return fact.amount() - covered;
+        shard.book(clawback(fact, parent, (Checkout) requireNonNull(shard.find(parent.owner()))), nowMs, effects.get());
+        return 0;
     }
 
-    private Split left(Checkout checkout, int leg) {
-        return checkout.phase() == Checkout.Phase.COMPLETED
-                ? shard.refundable()
-                        .left(checkout.key(), checkout.order().legs().get(leg))
-                : Split.whole(0);
+    private Clawbacks.Fact clawback(Movement fact, OperationRef parent, Checkout checkout) {
+        String seller = sellerOf(parent);
+        return new Clawbacks.Fact(
+                Clawbacks.Kind.valueOf(fact.type().name()),
+                parent.owner(),
+                seller,
+                parent.kind() == OperationRef.Kind.CAPTURE
+                        ? fact.parent()
+                        : checkout.steps()
+                                .capture(checkout.order().legOf(seller))
+                                .operation(),
+                fact.id(),
+                fact.amount(),
+                parent.kind() == OperationRef.Kind.REFUND ? parent.part() : "");
     }
 }

@@ -29,8 +29,12 @@ public record Difference(
         DUPLICATE,
         WRONG_AMOUNT,
         WRONG_CURRENCY,
-        /** The part of a chargeback that, with refunds, gave back more than was captured. */
-        OVER_REFUNDED;
+        /** The part of a chargeback or a failed capture that, with refunds, gave back more than was captured. */
+        OVER_REFUNDED,
+        /** Money that came back after its checkout was undone, and that the shopper is still owed. */
+        UNDER_REFUNDED,
+        WRONG_TYPE,
+        UNKNOWN_ROW;
 
         static final List<Cause> ALL = List.of(values());
 
@@ -66,6 +70,11 @@ public record Difference(
         Movement own = requireNonNull(inLedger == null ? later.inLedger : inLedger);
         Cause now = row.fingerprint() == own.fingerprint() ? cause : Cause.between(row, own);
         return new Difference(now, row, own, atGateway == null ? later.reference : reference, checkout, seller);
+    }
+
+    /** Whether both sides have the operation, as different things. */
+    boolean isRetyped() {
+        return atGateway != null && inLedger != null && atGateway.type() != inLedger.type();
     }
 
     Difference because(Cause other) {

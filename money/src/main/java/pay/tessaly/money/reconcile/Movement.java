@@ -5,26 +5,58 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
 /**
  * One operation that moved money at the gateway, as either side has it on record.
  *
  * @param id the gateway's id
+ * @param amount negative only for a bank transfer, or in a row that isn't understood
  * @param parent for a late fact, the operation that it takes back. Otherwise it may be empty
+ * @param detail for a row that isn't understood, what it says. Otherwise it is empty
  */
-public record Movement(String id, Type type, String currency, long amount, String parent) implements Encodable {
+public record Movement(String id, Type type, String currency, long amount, String parent, String detail)
+        implements Encodable {
     public enum Type {
         CAPTURE,
         REFUND,
         PAYOUT,
         CHARGEBACK,
-        PAYOUT_RETURN;
+        PAYOUT_RETURN,
+        CHARGEBACK_REVERSAL,
+        FEE,
+        BANK_TRANSFER,
+        // An operation that succeeded, and was declined later. It has that operation's id, and no row of its own.
+        CAPTURE_FAILURE,
+        REFUND_FAILURE,
+        PAYOUT_FAILURE,
+        /** A row that isn't understood. It moves nothing until an operator says that it came in, or went out. */
+        UNKNOWN,
+        UNKNOWN_IN,
+        UNKNOWN_OUT;
 
         static final List<Type> ALL = List.of(values());
 
         /** Whether the gateway starts such an operation by itself. */
         public boolean isLateFact() {
-            return this == CHARGEBACK || this == PAYOUT_RETURN;
+            return compareTo(PAYOUT) > 0;
+        }
+
+        /** Whether it concerns the platform alone, and takes back no operation. */
+        public boolean isStandalone() {
+            return this == FEE || this == BANK_TRANSFER;
+        }
+
+        public boolean isFailure() {
+            return this == CAPTURE_FAILURE || this == REFUND_FAILURE || this == PAYOUT_FAILURE;
+        }
+
+        public boolean isUnknown() {
+            return this == UNKNOWN || this == UNKNOWN_IN || this == UNKNOWN_OUT;
+        }
+
+        public FeatureLevel since() {
+            return compareTo(PAYOUT_RETURN) > 0 ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
         }
 
         /** Null for an operation that moves no money, or an unknown one. */
@@ -35,17 +67,31 @@ public record Movement(String id, Type type, String currency, long amount, Strin
                 case "payout" -> PAYOUT;
                 case "chargeback" -> CHARGEBACK;
                 case "payout_return" -> PAYOUT_RETURN;
+                case "chargeback_reversal" -> CHARGEBACK_REVERSAL;
+                case "fee" -> FEE;
+                case "bank_transfer" -> BANK_TRANSFER;
                 default -> null;
             };
         }
     }
 
+    public Movement(String id, Type type, String currency, long amount, String parent) {
+        this(id, type, currency, amount, parent, "");
+    }
+
     /** What it adds to the money that the gateway holds for the platform. */
     public long net() {
         return switch (type) {
-            case CAPTURE, PAYOUT_RETURN -> amount;
-            case REFUND, PAYOUT, CHARGEBACK -> -amount;
+            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE -> amount;
+            case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
+            case UNKNOWN -> 0;
+            case UNKNOWN_IN -> Math.abs(amount);
+            case UNKNOWN_OUT -> -Math.abs(amount);
         };
+    }
+
+    Movement as(Type other) {
+        return new Movement(id, other, currency, amount, parent, detail);
     }
 
     /** Equal for two records that agree. Any others collide once in 2^64. It is stored, so it can never change. */
@@ -69,9 +115,14 @@ public record Movement(String id, Type type, String currency, long amount, Strin
     @Override
     public void write(Encoder out) {
         out.text(id).choice(type).text(currency).number(amount).text(parent);
+        if (type.isUnknown()) {
+            out.text(detail);
+        }
     }
 
     public static Movement read(Decoder in) {
-        return new Movement(in.text(), in.choice(Type.ALL), in.text(), in.number(), in.text());
+        String id = in.text();
+        Type type = in.choice(Type.ALL);
+        return new Movement(id, type, in.text(), in.number(), in.text(), type.isUnknown() ? in.text() : "");
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.ledger.Ledger;
@@ -32,25 +33,37 @@ public record PayoutBooks(Ledger shard) implements Books {
     }
 
     @Override
+    public FeatureLevel level() {
+        return shard.level();
+    }
+
+    @Override
     public Fit fit(Movement fact, OperationRef parent) {
-        if (fact.type() != Movement.Type.PAYOUT_RETURN
+        boolean failed = fact.type() == Movement.Type.PAYOUT_FAILURE;
+        if (!(failed || fact.type() == Movement.Type.PAYOUT_RETURN)
                 || !(shard.find(Saga.key(parent.owner(), parent.part())) instanceof Payout payout)) {
             return Fit.NEVER;
         }
         if (!payout.isFinal()) {
             return Fit.LATER;
         }
-        return payout.phase() == Payout.Phase.PAID
+        return payout.returnable() > 0
                         && payout.step().operation().equals(fact.parent())
                         && payout.currency().equals(fact.currency())
-                        && fact.amount() <= payout.amount()
+                        && fact.amount() <= payout.returnable()
+                        && (!failed || fact.amount() == payout.amount())
                 ? Fit.NOW
                 : Fit.NEVER;
     }
 
     @Override
+    public String sellerOf(OperationRef parent) {
+        return parent.owner();
+    }
+
+    @Override
     public long book(Movement fact, OperationRef parent, long nowMs) {
-        shard.markReturned(Saga.key(parent.owner(), parent.part()));
+        shard.markReturned(Saga.key(parent.owner(), parent.part()), fact.amount());
         post(
                 new Entry(
                         EntryKind.PAYOUT_RETURNED,

@@ -16,10 +16,20 @@ public sealed interface ReconcileCommand extends Encodable {
     record Advance(long matched, Sums matchedSums, List<Difference> found, byte[] progress)
             implements ReconcileCommand {}
 
-    /** A chargeback or a returned payout, from a callback or from the feed. */
+    /** A late fact about one of the shard's operations, from a callback or from the feed. */
     record TakeBack(Movement fact, OperationRef parent) implements ReconcileCommand {}
 
     record Resolve(int number, Break.Resolution how, String note) implements ReconcileCommand {}
+
+    /** A gateway's fee or a bank transfer, from the feed. */
+    record BookRow(Movement row) implements ReconcileCommand {}
+
+    /** @param type one of the three unknown ones, which says where the row's money went */
+    record ResolveUnknown(int number, Break.Resolution how, String note, Movement.Type type)
+            implements ReconcileCommand {}
+
+    /** It replaces the gateway's last one. */
+    record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
     @Override
     default void write(Encoder out) {
@@ -34,6 +44,11 @@ public sealed interface ReconcileCommand extends Encodable {
             }
             case Resolve(int number, Break.Resolution how, String note) ->
                 out.number(2).number(number).choice(how).text(note);
+            case BookRow(Movement row) -> row.write(out.number(3));
+            case ResolveUnknown(int number, Break.Resolution how, String note, Movement.Type type) ->
+                out.number(4).number(number).choice(how).text(note).choice(type);
+            case SavePosition(int gateway, Position position) ->
+                position.write(out.number(5).number(gateway));
         }
     }
 
@@ -43,6 +58,11 @@ public sealed interface ReconcileCommand extends Encodable {
             case 0 -> new Advance(in.number(), Sums.read(in), in.list(Difference::read), in.bytes());
             case 1 -> new TakeBack(Movement.read(in), OperationRef.read(in));
             case 2 -> new Resolve(in.count(), in.choice(Break.Resolution.ALL), in.text());
+            case 3 -> new BookRow(Movement.read(in));
+            case 4 ->
+                new ResolveUnknown(
+                        in.count(), in.choice(Break.Resolution.ALL), in.text(), in.choice(Movement.Type.ALL));
+            case 5 -> new SavePosition(in.count(), Position.read(in));
             default -> throw MalformedException.unknown("reconciliation command", tag);
         };
     }

@@ -3,12 +3,18 @@ package pay.tessaly.money.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.Split;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -25,6 +31,8 @@ public final class Reconciliation implements Encodable {
     private final Breaks breaks;
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
+    private final Map<Integer, Position> positions = new TreeMap<>();
+    private FeatureLevel level = FeatureLevel.V0_2;
     private long matched;
     private long advances;
     private int lateFacts;
@@ -35,6 +43,9 @@ public final class Reconciliation implements Encodable {
         this.archive = archive;
         this.books = books;
         breaks = new Breaks(shard, archive, books);
+        if (books instanceof CheckoutBooks checkouts) {
+            checkouts.shard().clawbacks().keepExcessIn(breaks::restate);
+        }
         if (books instanceof PayoutBooks payouts) {
             payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(breaks)::breakOf);
         }
@@ -46,6 +57,18 @@ public final class Reconciliation implements Encodable {
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
             case ReconcileCommand.Resolve(int number, Break.Resolution how, String note) ->
                 breaks.resolve(number, how, note, nowMs);
+            case ReconcileCommand.BookRow(Movement row) -> book(row, nowMs);
+            case ReconcileCommand.ResolveUnknown asked -> {
+                Sums cleared = new Sums();
+                Reply resolved = breaks.resolveUnknown(asked, cleared, nowMs);
+                atGateway.add(cleared);
+                inLedger.add(cleared);
+                yield resolved;
+            }
+            case ReconcileCommand.SavePosition(int gateway, Position position) -> {
+                positions.put(gateway, position);
+                yield Verdict.OK;
+            }
         };
     }
 
@@ -54,6 +77,10 @@ public final class Reconciliation implements Encodable {
         atGateway.add(advance.matchedSums());
         inLedger.add(advance.matchedSums());
         for (Difference found : advance.found()) {
+            if (found.cause() == Difference.Cause.UNKNOWN_ROW) {
+                breaks.add(found, inLedger, nowMs);
+                continue;
+            }
             count(found.atGateway(), atGateway);
             count(found.inLedger(), inLedger);
             breaks.raise(found, inLedger, nowMs);
@@ -74,14 +101,11 @@ public final class Reconciliation implements Encodable {
      * doesn't fit now is dropped here: the feed has it too, and its row waits or becomes a break.
      */
     private Reply book(Movement fact, OperationRef parent, long nowMs) {
-        if (archive.find(LateFact.key(fact.id())) == null && books.fit(fact, parent) == Books.Fit.NOW) {
+        if (isNew(fact) && books.fit(fact, parent) == Books.Fit.NOW) {
             boolean ofPayout = parent.kind() == OperationRef.Kind.PAYOUT;
-            Booked booked = new Booked(fact, ofPayout ? "" : parent.owner(), ofPayout ? parent.owner() : parent.part());
+            Booked booked = new Booked(fact, ofPayout ? "" : parent.owner(), books.sellerOf(parent));
             long excess = books.book(fact, parent, nowMs);
-            lateFacts++;
-            long position = archive.append(
-                    Stored.LATE_FACT, LateFact.key(fact.id()), new LateFact(shard, lateFacts, booked, nowMs));
-            archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
+            record(booked, ofPayout || parent.kind() == OperationRef.Kind.REFUND ? parent.part() : "", nowMs);
             if (excess > 0) {
                 Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
                 // The totals get the whole fact when its row matches, so the excess isn't counted apart.
@@ -91,17 +115,70 @@ public final class Reconciliation implements Encodable {
                         new Sums(),
                         nowMs);
             }
+            if (fact.type().isFailure()) {
+                // No row will bring it into the totals.
+                count(fact, atGateway);
+                count(fact, inLedger);
+            }
         }
         return Verdict.OK;
+    }
+
+    private Reply book(Movement row, long nowMs) {
+        if (row.type().isStandalone() && isNew(row)) {
+            EntryKind kind = row.type() == Movement.Type.FEE
+                    ? EntryKind.GATEWAY_FEE
+                    : row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
+            if (row.amount() != 0) {
+                books.post(
+                        new Entry(kind, "", row.currency(), Split.whole(Math.abs(row.amount())), "", "", row.id()),
+                        nowMs);
+            }
+            record(new Booked(row, "", ""), "", nowMs);
+        }
+        return Verdict.OK;
+    }
+
+    private boolean isNew(Movement fact) {
+        return books.level().atLeast(fact.type().since()) && archive.find(LateFact.key(fact.id())) == null;
+    }
+
+    private void record(Booked fact, String transfer, long nowMs) {
+        lateFacts++;
+        long position = archive.append(
+                Stored.LATE_FACT,
+                LateFact.key(fact.movement().id()),
+                new LateFact(shard, lateFacts, fact, nowMs, transfer));
+        archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
+    }
+
+    /** Follows {@link pay.tessaly.money.saga.Book#upgrade}. */
+    public void upgrade(FeatureLevel next) {
+        if (!level.atLeast(FeatureLevel.V0_3)
+                && next.atLeast(FeatureLevel.V0_3)
+                && books instanceof CheckoutBooks checkouts) {
+            for (int number = 1; number <= lateFacts; number++) {
+                new FirstLevelChargebacks(checkouts.shard()).handOver(archive, positionOf(number));
+            }
+        }
+        level = next;
+    }
+
+    private long positionOf(int lateFact) {
+        return requireNonNull(archive.find(numberKey(lateFact))).value().number();
+    }
+
+    /** The last that was saved for a gateway whose feed this shard reads. */
+    public Position position(int gateway) {
+        return positions.getOrDefault(gateway, Position.atStartOf(""));
     }
 
     /** Oldest first. */
     public List<LateFact> lateFacts(int afterNumber, int limit) {
         return IntStream.rangeClosed(afterNumber + 1, lateFacts)
                 .limit(limit)
-                .mapToObj(number ->
-                        requireNonNull(archive.find(numberKey(number))).value().number())
-                .map(position -> LateFact.read(archive.read(position).value()))
+                .mapToObj(
+                        number -> LateFact.read(archive.read(positionOf(number)).value()))
                 .toList();
     }
 
@@ -147,6 +224,9 @@ public final class Reconciliation implements Encodable {
         atGateway.write(out);
         inLedger.write(out);
         out.number(matched).number(advances).number(lateFacts).bytes(progress);
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            out.list(positions.entrySet(), (each, to) -> each.getValue().write(to.number(each.getKey())));
+        }
     }
 
     public void load(Decoder in) {
@@ -157,5 +237,8 @@ public final class Reconciliation implements Encodable {
         advances = in.number();
         lateFacts = in.count();
         progress = in.bytes();
+        for (int left = level.atLeast(FeatureLevel.V0_3) ? in.count() : 0; left > 0; left--) {
+            positions.put(in.count(), Position.read(in));
+        }
     }
 }

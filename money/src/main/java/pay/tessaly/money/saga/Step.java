@@ -5,14 +5,20 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
 
 /** One gateway operation that a saga needs, and how far it has got. */
 public final class Step implements Encodable {
+    /** In the binary form it comes before the state, and is no state's number. */
+    private static final int WITHHELD_FOLLOWS = 100;
+
     private enum State {
         UNUSED,
         OPEN,
         SUCCEEDED,
-        DECLINED;
+        DECLINED,
+        /** Nothing is left for it to move. */
+        WAIVED;
 
         static final List<State> ALL = List.of(values());
     }
@@ -21,6 +27,8 @@ public final class Step implements Encodable {
     private int attempt;
     private long sinceMs;
     private String operation = "";
+    private long withheld;
+    private long withheldNext;
 
     /** Opens the next attempt, under a new key. */
     public void open(long nowMs) {
@@ -28,6 +36,35 @@ public final class Step implements Encodable {
         state = State.OPEN;
         attempt++;
         sinceMs = nowMs;
+        withheld = withheldNext;
+    }
+
+    /** Lowers the amount of later attempts. An open one keeps its own, since its key may have been used. */
+    public void withhold(long amount) {
+        withheldNext = amount;
+    }
+
+    /** What the latest attempt leaves out of the step's full amount. */
+    public long withheld() {
+        return withheld;
+    }
+
+    public long withheldNext() {
+        return withheldNext;
+    }
+
+    public boolean isReduced() {
+        return withheld != 0 || withheldNext != 0;
+    }
+
+    /** Only for a step with no attempt that could still move money. It may be opened again. */
+    public void waive() {
+        state = State.WAIVED;
+        withheld = 0;
+    }
+
+    public boolean isWaived() {
+        return state == State.WAIVED;
     }
 
     /** Returns false, and changes nothing, for an outcome that is repeated or belongs to an earlier attempt. */
@@ -46,7 +83,8 @@ public final class Step implements Encodable {
 
     public GatewayCall call(
             OperationRef.Kind kind, String owner, String part, long amount, String currency, String subject) {
-        return new GatewayCall(new OperationRef(kind, owner, part, attempt), sinceMs, amount, currency, subject, "");
+        return new GatewayCall(
+                new OperationRef(kind, owner, part, attempt), sinceMs, amount - withheld, currency, subject, "");
     }
 
     public boolean isUnused() {
@@ -81,17 +119,29 @@ public final class Step implements Encodable {
 
     @Override
     public void write(Encoder out) {
+        if (isReduced()) {
+            out.number(WITHHELD_FOLLOWS).number(withheld).number(withheldNext);
+        }
         out.choice(state);
         switch (state) {
             case UNUSED -> {}
             case OPEN -> out.number(attempt).number(sinceMs);
-            case SUCCEEDED, DECLINED -> out.number(attempt).text(operation);
+            case SUCCEEDED, DECLINED, WAIVED -> out.number(attempt).text(operation);
         }
     }
 
     public static Step read(Decoder in) {
         Step step = new Step();
-        step.state = in.choice(State.ALL);
+        int first = in.count();
+        if (first == WITHHELD_FOLLOWS) {
+            step.withheld = in.number();
+            step.withheldNext = in.number();
+            first = in.count();
+        }
+        if (first >= State.ALL.size()) {
+            throw MalformedException.unknown("state of a step", first);
+        }
+        step.state = State.ALL.get(first);
         step.attempt = step.isUnused() ? 0 : in.count();
         if (step.isOpen()) {
             step.sinceMs = in.number();

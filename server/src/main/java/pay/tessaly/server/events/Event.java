@@ -17,7 +17,6 @@ import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.ledger.Payout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
-import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.server.api.Views;
 import pay.tessaly.server.json.Json;
@@ -36,8 +35,16 @@ record Event(int kind, String key, byte[] value) implements Encodable {
             "payout.failed",
             "payout.returned",
             "chargeback.booked",
+            "chargeback.reversed",
+            "capture.failed",
+            "refund.returned",
+            "fee.booked",
+            "bank_transfer.booked",
             "break.opened",
             "break.resolved");
+
+    /** A payout that comes back in parts has an event for each. */
+    private static final int FIRST_RETURN_VERSION = 3;
 
     /** @param subject with the type, it names the event, also after a restore */
     record View(String type, String subject, Consumer<JsonGenerator> data) {
@@ -57,11 +64,22 @@ record Event(int kind, String key, byte[] value) implements Encodable {
     static @Nullable Event of(Archive.Item item) {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.REFUND, Stored.PAYOUT, Stored.BREAK -> true;
-            case Stored.LATE_FACT ->
-                LateFact.read(item.value().fork()).booked().movement().type() == Movement.Type.CHARGEBACK;
+            case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };
         return isEvent ? new Event(item.kind(), item.key(), item.value().rest()) : null;
+    }
+
+    private static String typeOf(LateFact fact) {
+        return switch (fact.booked().movement().type()) {
+            case CHARGEBACK -> "chargeback.booked";
+            case CHARGEBACK_REVERSAL -> "chargeback.reversed";
+            case CAPTURE_FAILURE -> "capture.failed";
+            case REFUND_FAILURE -> "refund.returned";
+            case FEE -> "fee.booked";
+            case BANK_TRANSFER -> "bank_transfer.booked";
+            case CAPTURE, REFUND, PAYOUT, PAYOUT_RETURN, PAYOUT_FAILURE, UNKNOWN, UNKNOWN_IN, UNKNOWN_OUT -> "";
+        };
     }
 
     View view() {
@@ -93,11 +111,13 @@ record Event(int kind, String key, byte[] value) implements Encodable {
                 boolean left = payout.phase() == Payout.Phase.PAID || payout.phase() == Payout.Phase.RETURNED;
                 yield new View(
                         left ? "payout." + Json.name(payout.phase()) : "payout.failed",
-                        key,
+                        payout.version() > FIRST_RETURN_VERSION ? key + ' ' + payout.version() : key,
                         json -> Views.payout(payout, json));
             }
-            case Stored.LATE_FACT ->
-                new View("chargeback.booked", key, json -> LateFactRoute.view(LateFact.read(in.fork()), json));
+            case Stored.LATE_FACT -> {
+                LateFact fact = LateFact.read(in);
+                yield new View(typeOf(fact), key, json -> LateFactRoute.view(fact, json));
+            }
             case Stored.BREAK -> {
                 Break found = Break.read(in);
                 yield new View(

@@ -37,7 +37,7 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
         return "HttpSettlements[" + endpoint + ", and a key]";
     }
 
-    /** A page that is in any way odd is refused whole: a short or shifted one would pass for proof of a break. */
+    /** A page that is cut short or shifted is refused whole, since it would pass for proof of a break. */
     private static final class Rows implements Iterator<Row> {
         private final Iterator<String[]> records;
         private long seq;
@@ -45,6 +45,7 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
 
         Rows(byte[] csv, long afterSeq) {
             records = CsvReader.builder()
+                    .detectBomHeader(true)
                     .build(StringArrayHandler.of(), new ByteArrayInputStream(csv))
                     .iterator();
             seq = afterSeq;
@@ -71,19 +72,11 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
         public Row next() {
             String[] fields = records.next();
             seq++;
-            try {
-                if (Long.parseLong(fields[0]) != seq) {
-                    throw new MalformedException("its seq is out of order");
-                }
-                Movement movement = GatewayOperation.movement(
-                        fields[1], fields[2], fields[5], Long.parseLong(fields[6]), fields[4]);
-                return new Row(
-                        seq, movement, fields[3].substring(0, Math.min(fields[3].length(), MAX_REFERENCE_CHARS)));
-            } catch (NumberFormatException _) {
-                throw new MalformedException("row " + seq + ": seq and amount must be whole numbers");
-            } catch (MalformedException wrong) {
-                throw new MalformedException("row " + seq + ": " + wrong.getMessage());
+            if (FeedRows.wholeNumber(fields[0]) != seq) {
+                throw new MalformedException("row " + seq + ": its seq is out of order");
             }
+            Movement movement = FeedRows.movement(fields[1], fields[2], fields[5], fields[6], fields[4]);
+            return new Row(seq, movement, fields[3].substring(0, Math.min(fields[3].length(), MAX_REFERENCE_CHARS)));
         }
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
@@ -25,6 +26,8 @@ public final class BreakRoutes {
             new Route("GET", BREAKS + "/{id}", Route.Access.READ, exchange -> show(exchange, inPath(exchange), 0)),
             new Route("POST", BREAKS + "/{id}/resolve", Route.Access.FINANCE, BreakRoutes::resolve));
 
+    private static final String DIRECTION_RULE =
+            "must say what the row did to the money at the gateway: in, out or none";
     private static final int MAX_NOTE_CHARS = 500;
     private static final int MAX_POSTING_POLLS = 40;
     private static final long POSTING_POLL_MS = 50;
@@ -55,7 +58,7 @@ public final class BreakRoutes {
 
     private static void resolve(Exchange exchange) {
         Numbered id = inPath(exchange);
-        Fields body = exchange.body(Set.of("resolution", "note"));
+        Fields body = exchange.body(Set.of("resolution", "note", "direction"));
         Break.Resolution how = switch (body.text("resolution")) {
             case "write_off" -> Break.Resolution.WRITE_OFF;
             case "seller" -> Break.Resolution.SELLER;
@@ -65,18 +68,50 @@ public final class BreakRoutes {
         if (note.isBlank() || note.length() > MAX_NOTE_CHARS) {
             throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
         }
-        exchange.write(
-                id.shard(), ReconcileAnnex.addressed(new ReconcileCommand.Resolve(id.number(), how, note)), answer -> {
-                    Break now = Break.read(answer);
-                    if (now.isOpen()) {
-                        throw body.invalid("resolution", "must be write_off, since this break names no seller");
-                    }
-                    if (now.resolution() != how) {
-                        throw new Problem(
-                                409, "already_resolved", "the break was resolved as " + Json.name(now.resolution()));
-                    }
-                    show(exchange, id, MAX_POSTING_POLLS);
-                });
+        Movement.Type direction = body.has("direction") ? direction(exchange, body) : null;
+        ReconcileCommand command = direction == null
+                ? new ReconcileCommand.Resolve(id.number(), how, note)
+                : new ReconcileCommand.ResolveUnknown(id.number(), how, note, direction);
+        exchange.write(id.shard(), ReconcileAnnex.addressed(command), answer -> {
+            Break now = Break.read(answer);
+            boolean isUnknown = now.difference().cause() == Difference.Cause.UNKNOWN_ROW;
+            if (isUnknown != (direction != null)) {
+                throw body.invalid(
+                        "direction", isUnknown ? DIRECTION_RULE : "is only for a break whose cause is unknown_row");
+            }
+            if (now.isOpen()) {
+                throw body.invalid("resolution", "must be write_off, since this break names no seller");
+            }
+            if (now.resolution() != how
+                    || (isUnknown && now.difference().either().type() != direction)) {
+                throw new Problem(
+                        409,
+                        "already_resolved",
+                        "the break was resolved as " + Json.name(now.resolution())
+                                + (isUnknown ? ", with the direction " + directionOf(now) : ""));
+            }
+            show(exchange, id, MAX_POSTING_POLLS);
+        });
+    }
+
+    private static Movement.Type direction(Exchange exchange, Fields body) {
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            throw Problem.unavailable("a direction needs every node to run release 0.3 or later");
+        }
+        return switch (body.text("direction")) {
+            case "in" -> Movement.Type.UNKNOWN_IN;
+            case "out" -> Movement.Type.UNKNOWN_OUT;
+            case "none" -> Movement.Type.UNKNOWN;
+            default -> throw body.invalid("direction", DIRECTION_RULE);
+        };
+    }
+
+    private static String directionOf(Break resolved) {
+        return switch (resolved.difference().either().type()) {
+            case UNKNOWN_IN -> "in";
+            case UNKNOWN_OUT -> "out";
+            default -> "none";
+        };
     }
 
     /** A write answers 200 once its entries are in the ledger, and 202 if they are still on their way. */
@@ -110,12 +145,14 @@ public final class BreakRoutes {
 
     public static void view(Break shown, JsonGenerator json) {
         Difference difference = shown.difference();
+        Movement.Type type = difference.either().type();
         json.writeStringProperty("id", shown.id())
                 .writeStringProperty("status", shown.isOpen() ? "open" : "resolved")
                 .writeNumberProperty("version", shown.version())
                 .writeStringProperty("cause", Json.name(difference.cause()))
                 .writeStringProperty("gateway_operation", difference.either().id())
-                .writeStringProperty("type", Json.name(difference.either().type()));
+                .writeStringProperty("type", type.isUnknown() ? "unknown" : Json.name(type));
+        Json.optional(json, "detail", difference.either().detail());
         Json.optional(json, "reference", difference.reference());
         Json.optional(json, "checkout", difference.checkout());
         Json.optional(json, "seller", difference.seller());
@@ -126,11 +163,12 @@ public final class BreakRoutes {
             json.writeStringProperty("resolution", Json.name(shown.resolution()))
                     .writeStringProperty("resolved_at", Json.time(shown.changedAtMs()));
             Json.optional(json, "note", shown.note());
+            Json.optional(json, "direction", type.isUnknown() ? directionOf(shown) : "");
         }
     }
 
     private static void side(String name, @Nullable Movement side, JsonGenerator json) {
-        if (side != null) {
+        if (side != null && !side.currency().isEmpty()) {
             json.writeObjectPropertyStart(name)
                     .writeStringProperty("currency", side.currency())
                     .writeNumberProperty("amount", side.amount())

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Position;
+import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Settlements;
@@ -52,8 +56,8 @@ final class FeedReader {
     private static final long MAX_PAUSE_MS = 8000;
     private static final long IDENTIFY_MS = 5000;
 
-    /** Consecutive rows, by the id of the shard that they concern. */
-    private record Chunk(long lastSeq, Map<Integer, byte[]> byShard) {}
+    /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
+    private record Chunk(long lastSeq, Map<Integer, byte[]> byShard, Sums net) {}
 
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
     private static final class Page {
@@ -102,26 +106,63 @@ final class FeedReader {
                     "", afterSeq, new byte[0], feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
         }
         Encoder rows = new Encoder();
+        Page page = visit(afterSeq, nowMs, () -> rows.size() < MAX_SLICE_BYTES, chunk -> {
+            byte[] own = chunk.byShard.get(shard);
+            if (own != null) {
+                rows.raw(own, 0, own.length);
+            }
+        });
+        boolean atEnd = page.read && page.lastSeq < page.fullSeq;
+        return new FeedSlice(
+                feed,
+                Math.max(afterSeq, page.lastSeq),
+                rows.toBytes(),
+                atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END,
+                problem);
+    }
+
+    /**
+     * Carries a position on over the rows that it has, and starts to read further. Every reader's pages end at the same
+     * rows and its chunks don't, so only a position at a page's end can be carried on again.
+     *
+     * @param atPageEnd gets each such position that is passed
+     */
+    Position tally(Position from, Consumer<Position> atPageEnd) {
+        long nowMs = lane.loop().nowMs();
+        identify(nowMs);
+        if (feed == null || feed.isEmpty()) {
+            return from;
+        }
+        Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
+        visit(reached[0].seq(), nowMs, () -> true, chunk -> {
+            reached[0] = reached[0].plus(chunk.lastSeq, chunk.net);
+            if (chunk.lastSeq % PAGE_ROWS == 0) {
+                atPageEnd.accept(reached[0]);
+            }
+        });
+        return reached[0];
+    }
+
+    /** Shows the chunks that end after a row, page by page while more are wanted. Returns the last page. */
+    private Page visit(long afterSeq, long nowMs, BooleanSupplier wantsMore, Consumer<Chunk> visitor) {
         long seq = afterSeq;
         Page page;
         do {
             page = page(seq / PAGE_ROWS);
             for (Chunk chunk : page.chunks) {
-                byte[] own = chunk.byShard.get(shard);
-                if (chunk.lastSeq > seq && own != null) {
-                    rows.raw(own, 0, own.length);
+                if (chunk.lastSeq > seq) {
+                    visitor.accept(chunk);
                 }
             }
             seq = Math.max(seq, page.lastSeq);
-        } while (seq == page.fullSeq && rows.size() < MAX_SLICE_BYTES);
+        } while (seq == page.fullSeq && wantsMore.getAsBoolean());
         for (int ahead = 0; ahead < pagesAhead; ahead++) {
             wantedPages.add(seq / PAGE_ROWS + ahead);
         }
         while (pagesInFlight < MAX_PAGES_IN_FLIGHT && !wantedPages.isEmpty()) {
             fill(page(wantedPages.removeFirst()), nowMs);
         }
-        boolean atEnd = page.read && page.lastSeq < page.fullSeq;
-        return new FeedSlice(feed, seq, rows.toBytes(), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
+        return page;
     }
 
     /** A gateway that starts its feed anew, as the simulator does, counts from 1 again. Its first row tells. */
@@ -189,12 +230,21 @@ final class FeedReader {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
         Encoder scratch = new Encoder();
+        Sums net = new Sums();
         long lastSeq = afterSeq;
         while (lastSeq < upToSeq && rows.hasNext()) {
             Settlements.Row row = rows.next();
-            OperationRef ref = references.parse(row.reference());
+            Movement movement = row.movement();
+            if (!placement.featureLevel().atLeast(movement.type().since())) {
+                throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
+                        + movement.type().since().release());
+            }
+            if (!movement.type().isUnknown()) {
+                net.add(movement.currency(), movement.net());
+            }
+            OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
             Shard shard = ref == null
-                    ? placement.owner(Kinds.CHECKOUT, row.movement().id())
+                    ? placement.owner(Kinds.CHECKOUT, movement.id())
                     : placement.owner(Kinds.of(ref), ref.owner());
             WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
             lastSeq = row.seq();
@@ -203,7 +253,8 @@ final class FeedReader {
                 lastSeq,
                 byShard.entrySet().stream()
                         .collect(
-                                toMap(Map.Entry::getKey, each -> each.getValue().toBytes())));
+                                toMap(Map.Entry::getKey, each -> each.getValue().toBytes())),
+                net);
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */

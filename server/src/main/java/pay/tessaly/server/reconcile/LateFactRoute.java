@@ -6,7 +6,7 @@ import pay.tessaly.server.api.Route;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
-/** Lists the chargebacks and returned payouts that are booked. */
+/** Lists the late facts that are booked. */
 public final class LateFactRoute {
     public static final Route ROUTE = new Route(
             "GET",
@@ -26,11 +26,12 @@ public final class LateFactRoute {
         Movement movement = fact.booked().movement();
         json.writeStringProperty("id", fact.id())
                 .writeStringProperty("type", Json.name(movement.type()))
-                .writeStringProperty("gateway_operation", movement.id())
-                .writeStringProperty("parent", movement.parent());
+                .writeStringProperty("gateway_operation", movement.id());
+        Json.optional(json, "parent", movement.parent());
         Json.optional(json, "checkout", fact.booked().checkout());
-        json.writeStringProperty("seller", fact.booked().seller())
-                .writeStringProperty("currency", movement.currency())
+        Json.optional(json, fact.booked().checkout().isEmpty() ? "payout" : "refund", fact.transfer());
+        Json.optional(json, "seller", fact.booked().seller());
+        json.writeStringProperty("currency", movement.currency())
                 .writeNumberProperty("amount", movement.amount())
                 .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));
     }

@@ -66,7 +66,7 @@ final class Matching {
     private final Archive archive;
     private final Books books;
     private final References references;
-    private final Consumer<ReconcileCommand.TakeBack> lateFacts;
+    private final Consumer<ReconcileCommand> lateFacts;
     private final List<FeedCursor> cursors;
     private final WaitingRows rows = new WaitingRows();
     private final Long2LongOpenHashMap recordAtByFingerprint = new Long2LongOpenHashMap();
@@ -89,7 +89,7 @@ final class Matching {
             Reconciliation state,
             References references,
             int gateways,
-            Consumer<ReconcileCommand.TakeBack> lateFacts,
+            Consumer<ReconcileCommand> lateFacts,
             long nowMs) {
         this.archive = archive;
         this.books = state.books();
@@ -253,7 +253,13 @@ final class Matching {
         }
         Settlements.Row row = straggler.row;
         Movement movement = row.movement();
-        OperationRef ref = references.parse(row.reference());
+        if (!books.level().atLeast(movement.type().since())) {
+            return false;
+        }
+        OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+        if (movement.type().isLateFact()) {
+            return judgeLateFact(straggler, ref);
+        }
         if (ref == null) {
             return report(row, null, List.of());
         }
@@ -263,19 +269,39 @@ final class Matching {
         if (books.isOpen(sagaKey)) {
             return false;
         }
-        boolean late = movement.type().isLateFact();
-        Archive.Item record = archive.find(late ? LateFact.key(movement.id()) : sagaKey);
+        Archive.Item record = archive.find(sagaKey);
+        return record == null ? report(row, ref, List.of()) : reportOnceScanned(straggler, ref, record);
+    }
+
+    /** Unlike a saga's own row, a late fact doesn't wait for its saga to end. */
+    private boolean judgeLateFact(WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
+        Movement fact = straggler.row.movement();
+        Archive.Item record = fact.type().isUnknown() ? null : archive.find(LateFact.key(fact.id()));
         if (record != null) {
-            straggler.recordAt = record.position();
-            return record.position() < scanned && report(row, ref, Booked.allOf(record));
+            return reportOnceScanned(straggler, ref, record);
         }
-        Books.Fit fit = late ? books.fit(movement, ref) : Books.Fit.NEVER;
+        Books.Fit fit =
+                fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
-            lateFacts.accept(new ReconcileCommand.TakeBack(movement, ref));
+            lateFacts.accept(
+                    ref == null ? new ReconcileCommand.BookRow(fact) : new ReconcileCommand.TakeBack(fact, ref));
             // It isn't booked yet, so this round can't say that all is done.
             roundCoversMs = rowsJudgedMs;
         }
-        return fit == Books.Fit.NEVER && report(row, ref, List.of());
+        return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
+    }
+
+    /** A won dispute fits only once its chargeback is booked, and the two may have been read together. */
+    private boolean awaitsChargeback(Movement fact) {
+        return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
+                && rows.hasStraggler(other -> other.type() == Movement.Type.CHARGEBACK
+                        && other.parent().equals(fact.parent()));
+    }
+
+    private boolean reportOnceScanned(
+            WaitingRows.Straggler straggler, @Nullable OperationRef ref, Archive.Item record) {
+        straggler.recordAt = record.position();
+        return record.position() < scanned && report(straggler.row, ref, Booked.allOf(record));
     }
 
     /** @param own all that the shard has on record under the row's reference, for any of its saga's steps */
@@ -288,7 +314,8 @@ final class Matching {
             case REFUND -> own.isEmpty() ? "" : own.getFirst().seller();
             case AUTHORIZATION, VOID -> "";
         };
-        Difference.Cause cause = Difference.Cause.MISSING_IN_LEDGER;
+        Difference.Cause cause =
+                movement.type().isUnknown() ? Difference.Cause.UNKNOWN_ROW : Difference.Cause.MISSING_IN_LEDGER;
         Movement other = null;
         for (Booked booked : own) {
             Movement candidate = booked.movement();

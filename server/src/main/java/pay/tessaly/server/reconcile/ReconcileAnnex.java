@@ -6,6 +6,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
@@ -43,6 +44,11 @@ public record ReconcileAnnex(
     @Override
     public Reply apply(Decoder command, long nowMs) {
         return state.apply(ReconcileCommand.read(command), nowMs);
+    }
+
+    @Override
+    public void upgrade(FeatureLevel level) {
+        state.upgrade(level);
     }
 
     @Override

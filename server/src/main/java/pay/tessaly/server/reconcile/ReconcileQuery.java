@@ -13,6 +13,9 @@ sealed interface ReconcileQuery extends Encodable {
 
     record Status() implements ReconcileQuery {}
 
+    /** Gives the positions of the gateways whose feeds the shard reads, each behind its number. */
+    record Positions() implements ReconcileQuery {}
+
     record ListBreaks(int afterNumber, boolean onlyOpen, int limit) implements ReconcileQuery {}
 
     /** Gives the break, and whether its entries are still on their way to the ledger. */
@@ -27,6 +30,7 @@ sealed interface ReconcileQuery extends Encodable {
             case Rows(int gateway, int shard, long afterSeq) ->
                 out.number(0).number(gateway).number(shard).number(afterSeq);
             case Status() -> out.number(1);
+            case Positions() -> out.number(10);
             case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
                 out.number(2).number(afterNumber).flag(onlyOpen).number(limit);
             case FindBreak(int number) -> out.number(3).number(number);
@@ -41,6 +45,7 @@ sealed interface ReconcileQuery extends Encodable {
         return switch (tag) {
             case 0 -> new Rows(in.count(), in.count(), in.number());
             case 1 -> new Status();
+            case 10 -> new Positions();
             case 2 -> new ListBreaks(in.count(), in.flag(), in.count());
             case 3 -> new FindBreak(in.count());
             case 4 -> new ListLateFacts(in.count(), in.count());

@@ -3,7 +3,9 @@ package pay.tessaly.server.reconcile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
@@ -38,6 +40,7 @@ final class Reconciler implements Annex.Duty {
     private final Leader leader;
     private final Matching matching;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
+    private final Map<Integer, PositionKeeper> positions = new TreeMap<>();
     private final long startedMs;
     private final Runnable stopMeasuring;
     private long proposedAdvances;
@@ -62,6 +65,27 @@ final class Reconciler implements Annex.Duty {
                 this::propose,
                 startedMs);
         stopMeasuring = annex.meters().watch(this::measure);
+        for (int gateway = 0; gateway < annex.feeds().size(); gateway++) {
+            int number = gateway;
+            if (readerOf(gateway).id() == annex.shard().id()) {
+                positions.put(
+                        gateway,
+                        new PositionKeeper(
+                                reader(gateway),
+                                state.position(gateway),
+                                reached -> propose(new ReconcileCommand.SavePosition(number, reached))));
+            }
+        }
+    }
+
+    private Shard readerOf(int gateway) {
+        List<Shard> ledgers = lane.view().placement().shards(Kinds.LEDGER);
+        return ledgers.get(gateway % ledgers.size());
+    }
+
+    private FeedReader reader(int gateway) {
+        return readers.computeIfAbsent(
+                gateway, _ -> new FeedReader(lane, annex.feeds().get(gateway), annex.sorter()));
     }
 
     /** A leader that has never reached the feed's end is at least as far behind as it has led. */
@@ -91,13 +115,15 @@ final class Reconciler implements Annex.Duty {
             });
         }
         commit(nowMs);
+        if (state.books().level().atLeast(FeatureLevel.V0_3)) {
+            positions.values().forEach(keeper -> keeper.tick(nowMs));
+        }
     }
 
     private void fetch(FeedCursor cursor, long askedMs) {
         cursor.dueMs = Long.MAX_VALUE;
-        List<Shard> ledgers = lane.view().placement().shards(Kinds.LEDGER);
         var query = new ReconcileQuery.Rows(cursor.gateway, annex.shard().id(), cursor.fetchedSeq);
-        lane.router().read(ledgers.get(cursor.gateway % ledgers.size()).id(), query, 0, answer -> {
+        lane.router().read(readerOf(cursor.gateway).id(), query, 0, answer -> {
             long nowMs = lane.loop().nowMs();
             cursor.dueMs = nowMs + POLL_AT_END_MS;
             if (answer instanceof Answer.Ok ok && !ended) {
@@ -141,11 +167,7 @@ final class Reconciler implements Annex.Duty {
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
                 Reply.of(
                         gateway < annex.feeds().size()
-                                ? readers.computeIfAbsent(
-                                                gateway,
-                                                _ -> new FeedReader(
-                                                        lane, annex.feeds().get(gateway), annex.sorter()))
-                                        .slice(shard, afterSeq)
+                                ? reader(gateway).slice(shard, afterSeq)
                                 : new FeedSlice(
                                         "",
                                         afterSeq,
@@ -153,6 +175,10 @@ final class Reconciler implements Annex.Duty {
                                         FeedSlice.NOT_AT_END,
                                         "the nodes' --gateway lists differ"));
             case ReconcileQuery.Status() -> Reply.of(status());
+            case ReconcileQuery.Positions() ->
+                Reply.of(out -> out.list(
+                        positions.entrySet(),
+                        (each, to) -> each.getValue().current().write(to.number(each.getKey()))));
             case ReconcileQuery.ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
                 Reply.of(out -> out.list(breaks.list(afterNumber, onlyOpen, limit), Break::write));
             case ReconcileQuery.ListLateFacts(int afterNumber, int limit) ->

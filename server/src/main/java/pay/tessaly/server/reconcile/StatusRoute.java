@@ -8,9 +8,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.money.ledger.Account;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Totals;
+import pay.tessaly.money.reconcile.Position;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Route;
@@ -36,16 +39,44 @@ public final class StatusRoute {
                     Map<String, Totals> accounts = new TreeMap<>();
                     answers.forEach(answer -> Journal.addTotals(answer, accounts));
                     if (places(before).contains(ShardStatus.UNKNOWN)) {
-                        exchange.json(200, json -> show(before, accounts, false, json));
+                        answer(exchange, before, accounts, false);
                     } else {
                         readShards(
                                 exchange,
-                                after -> exchange.json(
-                                        200,
-                                        json -> show(
-                                                after, accounts, places(before).equals(places(after)), json)));
+                                after -> answer(
+                                        exchange,
+                                        after,
+                                        accounts,
+                                        places(before).equals(places(after))));
                     }
                 }));
+    }
+
+    /** The positions are read last, so that as a rule they cover every row that the shards have seen. */
+    private static void answer(
+            Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest) {
+        Map<Integer, Position> positions = new TreeMap<>();
+        Runnable respond = () -> exchange.json(200, json -> show(shards, accounts, atRest, positions, json));
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            respond.run();
+            return;
+        }
+        List<Shard> readers = exchange.placement().shards(Kinds.LEDGER).stream()
+                .limit(shards.getFirst().feeds().size())
+                .toList();
+        exchange.readEach(readers, new ReconcileQuery.Positions(), answers -> {
+            answers.forEach(each -> each.list(in -> positions.put(in.count(), Position.read(in))));
+            respond.run();
+        });
+    }
+
+    private static void showPosition(Position position, JsonGenerator json) {
+        Json.objects(
+                json.writeNumberProperty("balances_up_to", position.seq()),
+                "balances",
+                position.net().currencies(),
+                currency -> json.writeStringProperty("currency", currency)
+                        .writeNumberProperty("amount", position.net().of(currency)));
     }
 
     private static List<Long> places(List<ShardStatus> shards) {
@@ -60,7 +91,11 @@ public final class StatusRoute {
     }
 
     private static void show(
-            List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest, JsonGenerator json) {
+            List<ShardStatus> shards,
+            Map<String, Totals> accounts,
+            boolean atRest,
+            Map<Integer, Position> positions,
+            JsonGenerator json) {
         Sums gateway = new Sums();
         Sums ledger = new Sums();
         accounts.keySet().forEach(currency -> gateway.add(currency, 0));
@@ -115,6 +150,10 @@ public final class StatusRoute {
                             .map(ShardStatus.Feed::problem)
                             .max(Comparator.naturalOrder())
                             .orElseThrow());
+            Position position = positions.get(index);
+            if (position != null) {
+                showPosition(position, json);
+            }
         });
     }
 }

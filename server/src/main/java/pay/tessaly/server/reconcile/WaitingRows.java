@@ -11,6 +11,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.server.gateway.Settlements;
 
 /**
@@ -139,6 +140,10 @@ final class WaitingRows {
     /** Every row that the feed had at this time is matched or a straggler, if it has been fetched. */
     long agedUpToMs() {
         return batches.stream().mapToLong(Batch::afterMs).min().orElse(Long.MAX_VALUE);
+    }
+
+    boolean hasStraggler(Predicate<Movement> which) {
+        return toJudge.stream().anyMatch(each -> !each.gone && which.test(each.row.movement()));
     }
 
     int queuedStragglers() {

@@ -25,10 +25,14 @@ final class BookService implements Service {
 
     @Override
     public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-        Reply reply = book.apply(command, timeMs, tenure == null || tenure.hasEnded() ? Effects.NONE : tenure);
+        Reply reply = book.apply(command, timeMs, effects());
         if (result != null) {
             reply.writeReply(result);
         }
+    }
+
+    Effects effects() {
+        return tenure == null || tenure.hasEnded() ? Effects.NONE : tenure;
     }
 
     @Override

@@ -64,8 +64,7 @@ public final class Kinds {
         }
         Orchestrator orchestrator =
                 new Orchestrator(archive, lane.view().placement().shards(LEDGER).size());
-        return new AnnexedService(
-                new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator)),
-                annexes.apply(new CheckoutBooks(orchestrator)));
+        BookService service = new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator));
+        return new AnnexedService(service, annexes.apply(new CheckoutBooks(orchestrator, service::effects)));
     }
 }

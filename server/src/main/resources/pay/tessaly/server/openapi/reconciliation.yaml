@@ -22,7 +22,7 @@ calls:
     answers: {200: Break, 202: Break}
   GET /v1/late-facts:
     operationId: listLateFacts
-    summary: The chargebacks and returned payouts
+    summary: What the gateway did by itself, such as chargebacks, returned payouts and fees
     query: [after, limit]
     answers: {200: LateFactPage}
 
@@ -54,6 +54,20 @@ schemas:
     properties:
       position: {$ref: Count}
       problem: {type: string}
+      balances: {type: array, items: {$ref: GatewayBalance}, description: "What this gateway holds, by the rows of its own feed."}
+      balances_up_to: {$ref: Count}
+  GatewayBalance:
+    type: object
+    required: [currency, amount]
+    properties:
+      currency: {$ref: Currency}
+      amount: {$ref: Total}
+  RowAmount:
+    type: object
+    required: [currency, amount]
+    properties:
+      currency: {$ref: Currency}
+      amount: {type: integer, format: int64, description: As the record has it.}
   Break:
     type: object
     required: [id, status, version, cause, gateway_operation, type, found_at]
@@ -63,12 +77,14 @@ schemas:
       version: {$ref: Version}
       cause: {type: string, examples: [missing_in_ledger, missing_at_gateway, duplicate, wrong_amount]}
       gateway_operation: {type: string}
-      type: {type: string, enum: [capture, refund, payout, chargeback, payout_return]}
+      type: {type: string, examples: [capture, refund, payout, chargeback, unknown]}
+      detail: {type: string, description: What an unknown row says.}
+      direction: {type: string, enum: [in, out, none]}
       reference: {type: string}
       checkout: {$ref: Id}
       seller: {$ref: Id}
-      gateway: {$ref: Money}
-      ledger: {$ref: Money}
+      gateway: {$ref: RowAmount}
+      ledger: {$ref: RowAmount}
       found_at: {$ref: Time}
       resolution: {type: string, enum: [matched, write_off, seller]}
       resolved_at: {$ref: Time}
@@ -85,18 +101,23 @@ schemas:
     properties:
       resolution: {type: string, enum: [write_off, seller], description: Who bears or keeps the amount.}
       note: {$ref: Reason}
+      direction: {type: string, enum: [in, out, none], description: "For an unknown row, and only then: what it did to the money at the gateway."}
   LateFact:
     type: object
-    required: [id, type, gateway_operation, parent, seller, currency, amount, booked_at]
+    required: [id, type, gateway_operation, currency, amount, booked_at]
     properties:
       id: {$ref: Id}
-      type: {type: string, enum: [chargeback, payout_return]}
+      type:
+        type: string
+        enum: [chargeback, chargeback_reversal, payout_return, capture_failure, refund_failure, payout_failure, fee, bank_transfer]
       gateway_operation: {type: string}
-      parent: {type: string, description: "The gateway's id of the capture or payout."}
+      parent: {type: string, description: "The gateway's id of the operation that it takes back."}
+      refund: {$ref: Id}
+      payout: {$ref: Id}
       checkout: {$ref: Id}
       seller: {$ref: Id}
       currency: {$ref: Currency}
-      amount: {$ref: Amount}
+      amount: {type: integer, format: int64, description: Negative only for a bank transfer that leaves the gateway.}
       booked_at: {$ref: Time}
   LateFactPage:
     type: object

@@ -9,10 +9,12 @@ import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -40,20 +42,34 @@ class FeedReadingTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "",
-                "<html>down</html>",
-                HEADER + "2,op,capture,r,,USD,5,t",
-                HEADER + "1,op,capture,r,,USD,5",
-                HEADER + "1,op,fee,r,,USD,5,t",
-                HEADER + "1,op,capture,r,,USD,-5,t",
-                HEADER + "1,op,capture,r,,USD,0.5,t"
-            })
+            strings = {"", "<html>down</html>", HEADER + "2,op,capture,r,,USD,5,t", HEADER + "1,op,capture,r,,USD,5"})
     void anOddPageIsNeverTakenForTheEndOfTheFeed(String page) {
         List<Iterator<Settlements.Row>> pages = new ArrayList<>();
         new HttpSettlements(answering(page), "key").read(0, 10, pages::add, _ -> {});
 
         assertThatThrownBy(() -> pages.getFirst().forEachRemaining(_ -> {})).isInstanceOf(MalformedException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            op,fee,,,USD,5                    | FEE                 | -5
+            op,bank_transfer,,,usd,-5         | BANK_TRANSFER       | -5
+            op,chargeback_reversal,r,p,USD,5  | CHARGEBACK_REVERSAL | 5
+            op,rolling_reserve,r,,USD,5       | UNKNOWN             | 0
+            op,fee,,,USD,-5                   | UNKNOWN             | 0
+            op,capture,r,,USD,-5              | UNKNOWN             | 0
+            op,capture,r,,USD,0.5             | UNKNOWN             | 0
+            op,capture,r,,dollars,5           | UNKNOWN             | 0
+            op,chargeback,r,,USD,5            | UNKNOWN             | 0
+            ,capture,r,,USD,5                 | UNKNOWN             | 0
+            """)
+    void noRowAndNoByteOrderMarkHidesTheNextRow(String row, Movement.Type type, long net) {
+        List<Movement> read = new ArrayList<>();
+        new HttpSettlements(answering('\uFEFF' + HEADER + "1," + row + ",t\n2,next,capture,r,,USD,7,t\n"), "key")
+                .read(0, 10, rows -> rows.forEachRemaining(each -> read.add(each.movement())), _ -> {});
+
+        assertThat(read).extracting(Movement::type).containsExactly(type, Movement.Type.CAPTURE);
+        assertThat(read).extracting(Movement::net).containsExactly(net, 7L);
     }
 
     @ParameterizedTest

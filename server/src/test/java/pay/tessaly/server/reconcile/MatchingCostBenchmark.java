@@ -53,7 +53,7 @@ class MatchingCostBenchmark implements Effects {
 
     @Test
     void measure() {
-        Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard));
+        Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
         Matching matching = new Matching(archive, state, REFERENCES, 1, _ -> {}, 0);
         long readerNs = 0;
         long leaderNs = 0;

@@ -1,0 +1,247 @@
+package pay.tessaly.money.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.ledger.ProRata;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * Decides who bears what the gateway takes back of a capture, by a chargeback or because the capture failed after all.
+ * It reaches the clearing account at once, whatever else is under way, and goes to these in turn:
+ *
+ * <ol>
+ *   <li>The seller, up to what they were credited and haven't refunded. That much can't be refunded any more.
+ *   <li>Refunds due, up to the refunds in flight; or all of it, if the checkout hasn't completed.
+ *   <li>A break: the shopper got back more than they paid. It is negative if an undone checkout's shopper got less.
+ * </ol>
+ *
+ * The shares depend only on the leg's present state, and not on the order of events. After each event they are worked
+ * out again, and the differences are posted, so a refund that is declined or a dispute that is won needs no rule of its own.
+ */
+public final class Clawbacks {
+    public enum Kind {
+        CHARGEBACK,
+        CHARGEBACK_REVERSAL,
+        CAPTURE_FAILURE,
+        REFUND_FAILURE
+    }
+
+    /**
+     * @param capture the gateway's id of the leg's capture
+     * @param operation that of the fact
+     * @param refund the id of a client's refund that failed, otherwise empty
+     */
+    public record Fact(
+            Kind kind, String checkout, String seller, String capture, String operation, long amount, String refund) {}
+
+    /** @param amount what the shopper got back beyond their due. If it is negative, they are owed money */
+    public record Excess(Fact cause, String currency, long amount) {}
+
+    /** Where an excess is kept until someone decides whose it is. */
+    public interface Suspense {
+        /** Replaces the amount of a break, or with number 0 opens one. Returns its number. */
+        int restate(int breakNumber, Excess excess, long nowMs);
+    }
+
+    private final Orchestrator shard;
+    private final Refundable refundable;
+    private Suspense suspense = (_, _, _) -> {
+        throw new IllegalStateException("only a shard that is reconciled has late facts");
+    };
+
+    Clawbacks(Orchestrator shard, Refundable refundable) {
+        this.shard = shard;
+        this.refundable = refundable;
+    }
+
+    public void keepExcessIn(Suspense breaks) {
+        suspense = breaks;
+    }
+
+    /** Whether the fact agrees with those that its leg has already. */
+    public boolean admits(Fact fact) {
+        LegBalance balance = refundable.find(fact.checkout, fact.seller);
+        return (balance.capture.isEmpty() || balance.capture.equals(fact.capture))
+                && (fact.kind != Kind.CHARGEBACK_REVERSAL || fact.amount <= balance.chargedBack);
+    }
+
+    Verdict book(Checkout checkout, Fact fact, Context context) {
+        LegBalance balance = refundable.find(fact.checkout, fact.seller);
+        int leg = checkout.order().legOf(fact.seller);
+        balance.capture = fact.capture;
+        balance.operation = fact.operation;
+        Split returned = fact.refund.isEmpty()
+                ? null
+                : ((Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)))).split();
+        switch (fact.kind) {
+            case CHARGEBACK -> balance.chargedBack += fact.amount;
+            case CHARGEBACK_REVERSAL -> balance.chargedBack -= fact.amount;
+            case CAPTURE_FAILURE -> balance.captureFailed = true;
+            case REFUND_FAILURE -> {
+                if (returned == null) {
+                    balance.reversalReturned += fact.amount;
+                } else {
+                    balance.refunded = balance.refunded.minus(returned);
+                }
+            }
+        }
+        new Review(checkout, leg, balance, context).run(false);
+        if (returned != null) {
+            String currency = checkout.order().currency();
+            context.post(
+                    new Entry(
+                            EntryKind.REFUND_RETURNED,
+                            fact.seller,
+                            currency,
+                            returned,
+                            fact.checkout,
+                            fact.refund,
+                            fact.operation),
+                    null);
+        }
+        checkout.clawedBack(fact.kind == Kind.CAPTURE_FAILURE, context);
+        return Verdict.OK;
+    }
+
+    /** After one of the leg's refunds has ended. */
+    void review(String checkoutId, String seller, Context context) {
+        LegBalance balance = refundable.find(checkoutId, seller);
+        if (!balance.capture.isEmpty()) {
+            Checkout checkout = (Checkout) requireNonNull(shard.find(checkoutId));
+            new Review(checkout, checkout.order().legOf(seller), balance, context).run(false);
+        }
+    }
+
+    /** After a step of a leg with late facts has ended, or just before its sale is posted. */
+    void review(Checkout checkout, int leg, boolean isBeingSold, Context context) {
+        LegBalance balance =
+                refundable.find(checkout.key(), checkout.order().legs().get(leg).seller());
+        new Review(checkout, leg, balance, context).run(isBeingSold);
+    }
+
+    /** Takes over a chargeback that release 0.2 booked, which counted the seller's part of it as refunded. */
+    public void adopt(Fact chargeback, long excess, int breakNumber) {
+        LegBalance balance = refundable.find(chargeback.checkout, chargeback.seller);
+        long bySeller = chargeback.amount - excess;
+        balance.capture = chargeback.capture;
+        balance.operation = chargeback.operation;
+        if (bySeller > 0) {
+            balance.refunded = balance.refunded.minus(balance.refunded.share(bySeller));
+        }
+        balance.bySeller += bySeller;
+        balance.chargedBack += bySeller;
+        // A leg follows one break. Any further one stays as it is, for an operator.
+        if (excess > 0 && balance.breakNumber == 0) {
+            balance.chargedBack += excess;
+            balance.excess = excess;
+            balance.breakNumber = breakNumber;
+        }
+        refundable.save(chargeback.checkout, chargeback.seller, balance);
+    }
+
+    /** Brings one leg's entries in line with its state. Debits of the seller go first, so that no payout slips between. */
+    private final class Review {
+        private final Checkout checkout;
+        private final Order.Leg sold;
+        private final Step capture;
+        private final Step reversal;
+        private final LegBalance balance;
+        private final Context context;
+
+        Review(Checkout checkout, int leg, LegBalance balance, Context context) {
+            this.checkout = checkout;
+            this.balance = balance;
+            this.context = context;
+            sold = checkout.order().legs().get(leg);
+            capture = checkout.steps().capture(leg);
+            reversal = checkout.steps().reversal(leg);
+        }
+
+        void run(boolean isBeingSold) {
+            Checkout.Phase phase = checkout.phase();
+            boolean isSold = isBeingSold || phase == Checkout.Phase.POSTING || phase == Checkout.Phase.COMPLETED;
+            // A fact may come before its capture's answer. If that names another operation, the fact isn't this leg's.
+            boolean isOwn = capture.isOpen()
+                    || (capture.hasSucceeded() && capture.operation().equals(balance.capture));
+            long takenBack = balance.takenBack(sold.split());
+            long held = 0;
+            if (isOwn && isSold) {
+                chargeSeller(Math.min(takenBack - balance.bySeller - balance.unsold, balance.refundable(sold.split())));
+                held = takenBack - balance.bySeller - balance.unsold;
+                held = held == 0 ? 0 : Math.min(held, refundsInFlight());
+            } else if (isOwn && reversal.hasSucceeded()) {
+                held = reversal.withheld();
+            } else if (isOwn) {
+                long amount = sold.split().amount();
+                held = checkout.isFinal() ? amount : Math.min(takenBack, amount);
+            }
+            if (!isSold && !checkout.isFinal() && !reversal.hasSucceeded()) {
+                reversal.withhold(held);
+            }
+            post(held - balance.held, EntryKind.CLAWBACK_HELD, EntryKind.CLAWBACK_RELEASED);
+            balance.held = held;
+            suspend(takenBack - balance.bySeller - balance.unsold - held);
+            refundable.save(checkout.key(), sold.seller(), balance);
+        }
+
+        /** A seller bears a chargeback whole. A sale that was never paid for gives its fee and tax back too. */
+        private void chargeSeller(long more) {
+            if (balance.captureFailed && more > 0) {
+                Split share = ProRata.next(sold.split(), balance.refunded, more);
+                balance.refunded = balance.refunded.plus(share);
+                balance.unsold += more;
+                post(EntryKind.CAPTURE_FAILED, share);
+            } else {
+                balance.bySeller += more;
+                post(more, EntryKind.CHARGEBACK, EntryKind.CHARGEBACK_REVERSED);
+            }
+        }
+
+        private long refundsInFlight() {
+            return shard.openRefunds().stream()
+                    .filter(refund -> refund.step().isOpen()
+                            && refund.seller().equals(sold.seller())
+                            && Saga.ownerOf(refund.key()).equals(checkout.key()))
+                    .mapToLong(refund -> refund.split().amount())
+                    .sum();
+        }
+
+        private void suspend(long excess) {
+            if (excess != balance.excess) {
+                Kind kind = excess > 0
+                        ? (balance.captureFailed ? Kind.CAPTURE_FAILURE : Kind.CHARGEBACK)
+                        : (balance.reversalReturned > 0 ? Kind.REFUND_FAILURE : Kind.CHARGEBACK_REVERSAL);
+                Fact cause = new Fact(
+                        kind, checkout.key(), sold.seller(), balance.capture, balance.operation, Math.abs(excess), "");
+                int number = suspense.restate(
+                        balance.breakNumber, new Excess(cause, checkout.order().currency(), excess), context.nowMs());
+                balance.excess = excess;
+                balance.breakNumber = excess == 0 ? 0 : number;
+            }
+        }
+
+        private void post(long change, EntryKind ifMore, EntryKind ifLess) {
+            if (change != 0) {
+                post(change > 0 ? ifMore : ifLess, Split.whole(Math.abs(change)));
+            }
+        }
+
+        private void post(EntryKind kind, Split split) {
+            context.post(
+                    new Entry(
+                            kind,
+                            sold.seller(),
+                            checkout.order().currency(),
+                            split,
+                            checkout.key(),
+                            "",
+                            balance.operation),
+                    null);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package pay.tessaly.money.checkout;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Split;
+
+/** What has left one leg since its capture. Only a leg with a refund or a late fact has one on record. */
+final class LegBalance implements Encodable {
+    /** Refunds that are reserved or paid, and {@link #unsold}: all that gave back fee and tax. */
+    Split refunded = Split.whole(0);
+
+    /** The capture that the late facts name, or empty if there are none. Then nothing below is stored. */
+    String capture = "";
+
+    /** The gateway's id of the latest of them. */
+    String operation = "";
+
+    /** Chargebacks, less those that were won. */
+    long chargedBack;
+
+    boolean captureFailed;
+
+    /** The refund that compensation made, if it failed after succeeding. */
+    long reversalReturned;
+
+    // Who bears what the gateway took back. These four add up to it.
+    long bySeller;
+    long unsold;
+    long held;
+    long excess;
+
+    /** The break that has the excess, or 0. */
+    int breakNumber;
+
+    long refundable(Split leg) {
+        return leg.amount() - refunded.amount() - bySeller;
+    }
+
+    long takenBack(Split leg) {
+        return chargedBack + (captureFailed ? leg.amount() : 0) - reversalReturned;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        refunded.write(out);
+        if (!capture.isEmpty()) {
+            out.text(capture)
+                    .text(operation)
+                    .number(chargedBack)
+                    .flag(captureFailed)
+                    .number(reversalReturned);
+            out.number(bySeller).number(unsold).number(held).number(excess).number(breakNumber);
+        }
+    }
+
+    /** Reads a whole record. */
+    static LegBalance read(Decoder in) {
+        LegBalance balance = new LegBalance();
+        balance.refunded = Split.read(in);
+        if (in.remaining() > 0) {
+            balance.capture = in.text();
+            balance.operation = in.text();
+            balance.chargedBack = in.number();
+            balance.captureFailed = in.flag();
+            balance.reversalReturned = in.number();
+            balance.bySeller = in.number();
+            balance.unsold = in.number();
+            balance.held = in.number();
+            balance.excess = in.number();
+            balance.breakNumber = in.count();
+        }
+        return balance;
+    }
+}

@@ -1,0 +1,144 @@
+package pay.tessaly.money.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.ledger.Account;
+import pay.tessaly.money.ledger.Desk;
+import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.ledger.Totals;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+
+/** One checkout with the legs a and b, on a shard that is reconciled. It goes on from its image after every command. */
+final class ReconciledShop {
+    static final Split LEG = new Split(1000, 100, 80);
+
+    private final Desk ledger = new Desk();
+    private final Desk archive = new Desk();
+    private FeatureLevel level;
+    private Orchestrator shard;
+    private Reconciliation reconciliation;
+
+    ReconciledShop(FeatureLevel level) {
+        this.level = level;
+        start();
+        List<Order.Leg> legs = List.of(new Order.Leg("a", LEG), new Order.Leg("b", Split.whole(5)));
+        apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, false, legs)));
+        settle(OperationRef.Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED);
+    }
+
+    private void start() {
+        shard = new Orchestrator(archive, 1);
+        reconciliation = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+        upgrade(level);
+    }
+
+    void upgrade(FeatureLevel next) {
+        level = next;
+        shard.upgrade(next);
+        reconciliation.upgrade(next);
+    }
+
+    private void restart() {
+        byte[] book = shard.toBytes();
+        byte[] annex = reconciliation.toBytes();
+        start();
+        shard.load(new Decoder(book));
+        reconciliation.load(new Decoder(annex));
+    }
+
+    Reply apply(Encodable command) {
+        Reply reply = shard.apply(new Decoder(command.toBytes()), ledger.nowMs, Effects.NONE);
+        restart();
+        return reply;
+    }
+
+    void reconcile(ReconcileCommand command) {
+        reconciliation.apply(ReconcileCommand.read(new Decoder(command.toBytes())), ledger.nowMs);
+        restart();
+    }
+
+    static String idOf(OperationRef.Kind kind, String part) {
+        return kind + "-" + part;
+    }
+
+    List<GatewayCall> openCalls() {
+        List<GatewayCall> calls = new ArrayList<>();
+        shard.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::add));
+        return calls;
+    }
+
+    /** Returns the call's amount. */
+    long settle(OperationRef.Kind kind, String part, Outcome.Result result) {
+        GatewayCall call = openCalls().stream()
+                .filter(each -> each.ref().kind() == kind && each.ref().part().equals(part))
+                .findFirst()
+                .orElseThrow();
+        apply(new CheckoutCommand.Settle(new Outcome(call.ref(), result, idOf(kind, part))));
+        return call.amount();
+    }
+
+    /** A fact about leg a's capture. */
+    void tell(Movement.Type type, String id, long amount) {
+        OperationRef capture = new OperationRef(OperationRef.Kind.CAPTURE, "c", "a", 1);
+        reconcile(new ReconcileCommand.TakeBack(
+                new Movement(id, type, "USD", amount, idOf(capture.kind(), "a")), capture));
+    }
+
+    void failLate(OperationRef.Kind kind, String part, long amount) {
+        String id = idOf(kind, part);
+        Movement.Type type =
+                kind == OperationRef.Kind.CAPTURE ? Movement.Type.CAPTURE_FAILURE : Movement.Type.REFUND_FAILURE;
+        reconcile(new ReconcileCommand.TakeBack(
+                new Movement(id, type, "USD", amount, id), new OperationRef(kind, "c", part, 1)));
+    }
+
+    void emptyOutbox() {
+        long upTo = Desk.open(ledger.apply(shard.outbox().next(0, 0, 0, 0, Integer.MAX_VALUE)))
+                .number();
+        apply(new CheckoutCommand.Posted(0, upTo));
+    }
+
+    Checkout checkout() {
+        emptyOutbox();
+        return (Checkout) requireNonNull(shard.find("c"));
+    }
+
+    long payable() {
+        emptyOutbox();
+        return ledger.ledger()
+                .journal()
+                .sellerTotals("a", "USD")
+                .balance(Account.PAYABLE)
+                .longValueExact();
+    }
+
+    long balance(Account account) {
+        emptyOutbox();
+        return ledger.ledger()
+                .journal()
+                .shardTotals()
+                .getOrDefault("USD", Totals.ofAllAccounts())
+                .balance(account)
+                .longValueExact();
+    }
+
+    List<String> breaks() {
+        return reconciliation.breaks().list(0, false, 100).stream()
+                .map(each -> each.difference().cause() + " "
+                        + each.difference().either().amount() + ' ' + each.resolution())
+                .toList();
+    }
+}

@@ -1,0 +1,58 @@
+package pay.tessaly.server.reconcile;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.api.Exchange;
+import pay.tessaly.server.gateway.FeedRows;
+import pay.tessaly.server.gateway.GatewayOperation;
+import pay.tessaly.server.shard.Kinds;
+
+/** Books the late fact that a callback may tell of. Whether it is one is for the shard to say, by the fact's parent. */
+public final class LateFactCallbacks {
+    private LateFactCallbacks() {}
+
+    /**
+     * A decline is a late fact only if that very operation had succeeded. So offer it after it has had its chance to
+     * settle the call: in the other order, a success could commit in between, and the failure would be lost.
+     */
+    public static void take(Exchange exchange, GatewayOperation operation, OperationRef ref, Runnable then) {
+        Movement fact = factIn(operation);
+        if (fact == null
+                || !exchange.placement().featureLevel().atLeast(fact.type().since())) {
+            then.run();
+            return;
+        }
+        exchange.write(
+                exchange.placement().owner(Kinds.of(ref), ref.owner()),
+                ReconcileAnnex.addressed(new ReconcileCommand.TakeBack(fact, ref)),
+                _ -> then.run());
+    }
+
+    /** What has no parent or isn't understood is left to the feed. */
+    private static @Nullable Movement factIn(GatewayOperation operation) {
+        boolean declined = operation.status().equals("declined");
+        Movement.Type type = Movement.Type.named(operation.type());
+        if (type == null
+                || !(declined || (type.isLateFact() && operation.status().equals("succeeded")))) {
+            return null;
+        }
+        Movement told = FeedRows.movement(
+                operation.id(),
+                operation.type(),
+                operation.currency(),
+                Long.toString(operation.amount()),
+                operation.parent());
+        if (!declined) {
+            return told.parent().isEmpty() ? null : told;
+        }
+        Movement.Type failure = switch (told.type()) {
+            case CAPTURE -> Movement.Type.CAPTURE_FAILURE;
+            case REFUND -> Movement.Type.REFUND_FAILURE;
+            case PAYOUT -> Movement.Type.PAYOUT_FAILURE;
+            default -> null;
+        };
+        return failure == null ? null : new Movement(told.id(), failure, told.currency(), told.amount(), told.id());
+    }
+}
