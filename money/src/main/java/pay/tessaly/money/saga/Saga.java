@@ -21,6 +21,11 @@ public interface Saga extends Encodable, Reply {
         return false;
     }
 
+    /** Whether it is open, but nothing will happen to it until a client calls or it times out. */
+    default boolean isIdle() {
+        return false;
+    }
+
     /** When it times out, by the wall clock. */
     default long dueMs() {
         return Long.MAX_VALUE;

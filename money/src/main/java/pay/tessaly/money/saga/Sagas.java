@@ -14,7 +14,7 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.base.PackedMap;
 
 /**
- * The sagas of one kind on one shard: open ones in memory, final ones in the archive. On a shard with many open, those
+ * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the archive. On a shard with many open, those
  * that wait for the gateway are packed into bytes: each is otherwise some fifty objects for the collector to copy.
  */
 public final class Sagas<S extends Saga> implements Encodable {
@@ -22,14 +22,26 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     private final Map<String, S> active = new LinkedHashMap<>();
     private final PackedMap packed = new PackedMap();
+    private final ParkedSagas parked;
     private final Archive archive;
     private final int kind;
     private final BiFunction<String, Decoder, S> reader;
+    private boolean parks;
 
     public Sagas(Archive archive, int kind, BiFunction<String, Decoder, S> reader) {
         this.archive = archive;
         this.kind = kind;
         this.reader = reader;
+        parked = new ParkedSagas(archive);
+    }
+
+    /** From now on a saga is parked when it becomes idle, and the binary form has the parked ones' index. */
+    public void startParking() {
+        parks = true;
+    }
+
+    public ParkedSagas parked() {
+        return parked;
     }
 
     public @Nullable S find(String key) {
@@ -55,32 +67,38 @@ public final class Sagas<S extends Saga> implements Encodable {
         return item == null ? Verdict.NOT_FOUND : Reply.of(item.value()::copyRest);
     }
 
+    /** It leaves out parked sagas, which have no call or entry under way. */
     public @Nullable S findOpen(String key) {
         S saga = active.get(key);
         Decoder bytes = saga == null ? packed.get(key) : null;
         return bytes == null ? saga : reader.apply(key, bytes);
     }
 
-    /** It unpacks them all, so it is slow on a busy shard. */
+    /** The open sagas that aren't parked. It unpacks them all, so it is slow on a busy shard. */
     public List<S> open() {
         return Stream.concat(packed.entries().stream().map(each -> reader.apply(each.key(), each.value())), active())
                 .toList();
     }
 
     public boolean isOpen(String key) {
+        return isInMemory(key) || parked.contains(key);
+    }
+
+    private boolean isInMemory(String key) {
         return active.containsKey(key) || packed.get(key) != null;
     }
 
+    /** Without the parked ones. */
     public int openCount() {
         return active.size() + packed.size();
     }
 
-    /** The open sagas that aren't packed. */
+    /** The open sagas that are neither packed nor parked. */
     public Stream<S> active() {
         return active.values().stream();
     }
 
-    /** The keys of the sagas whose time is up. */
+    /** The keys of the sagas in memory whose time is up. */
     public List<String> due(long nowMs) {
         return Stream.concat(
                         packed.keysRankedUpTo(nowMs).stream(),
@@ -88,34 +106,85 @@ public final class Sagas<S extends Saga> implements Encodable {
                 .toList();
     }
 
+    /** Brings parked sagas whose time is up into memory. It looks at {@code limit} deadlines at most. */
+    public void wakeDue(long nowMs, int limit, Effects effects) {
+        parked.takeDue(nowMs, limit, item -> {
+            if (!isInMemory(item.key())) {
+                S saga = reader.apply(item.key(), item.value());
+                active.put(item.key(), saga);
+                parked.countWoken();
+                effects.changed(saga);
+            }
+        });
+    }
+
+    /** Parks a saga that became idle before {@link #startParking}. */
+    public void parkIfIdle(String key) {
+        S saga = findOpen(key);
+        if (saga != null && saga.isIdle()) {
+            changed(saga, Effects.NONE);
+        }
+    }
+
     /** Must follow every change to a saga. */
     public void changed(S saga, Effects effects) {
-        String key = saga.key();
-        if (saga.isFinal()) {
-            if (active.remove(key) == null) {
-                packed.remove(key);
-            }
-            archive.append(kind, key, saga);
-        } else if (saga.mayBePacked() && openCount() > PACK_ABOVE && packed.put(key, saga.dueMs(), saga)) {
-            active.remove(key);
-        } else if (active.put(key, saga) == null) {
-            packed.remove(key);
-        }
+        store(saga, false);
         effects.changed(saga);
     }
 
     public void add(S saga, Effects effects) {
-        Invariant.check(!active.containsKey(saga.key()) && packed.get(saga.key()) == null, "a key names one saga");
-        changed(saga, effects);
+        Invariant.check(!isInMemory(saga.key()), "a key names one saga");
+        store(saga, true);
+        effects.changed(saga);
+    }
+
+    private void store(S saga, boolean isNew) {
+        boolean archived = saga.isFinal() || (parks && saga.isIdle());
+        boolean wasInMemory = archived ? evict(saga.key()) : keep(saga);
+        if (!wasInMemory && !isNew && parked.contains(saga.key())) {
+            parked.countWoken();
+        }
+        if (saga.isFinal()) {
+            archive.append(kind, saga.key(), saga);
+        } else if (archived) {
+            parked.park(saga);
+        }
+    }
+
+    /** Returns whether it was in memory. */
+    private boolean evict(String key) {
+        int before = openCount();
+        if (active.remove(key) == null) {
+            packed.remove(key);
+        }
+        return openCount() < before;
+    }
+
+    /** Returns whether it was in memory already. */
+    private boolean keep(S saga) {
+        String key = saga.key();
+        int before = openCount();
+        if (saga.mayBePacked() && before > PACK_ABOVE && packed.put(key, saga.dueMs(), saga)) {
+            active.remove(key);
+        } else if (active.put(key, saga) == null) {
+            packed.remove(key);
+        }
+        return openCount() == before;
     }
 
     @Override
     public void write(Encoder out) {
         packed.write(out.list(active.values(), (saga, to) -> saga.write(to.text(saga.key()))));
+        if (parks) {
+            parked.write(out);
+        }
     }
 
     public void load(Decoder in) {
         in.list(from -> reader.apply(from.text(), from)).forEach(saga -> active.put(saga.key(), saga));
         packed.load(in);
+        if (parks) {
+            parked.load(in);
+        }
     }
 }

@@ -1,0 +1,73 @@
+package pay.tessaly.money.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * Open sagas that are only in the archive, because they wait for a client and may do so for days.
+ *
+ * <p>A saga is parked if it isn't in memory and its latest record is a parked one. Every such record gets an entry in
+ * the deadline index, and only the command that wakes the saga takes that entry out. So each open saga is either in
+ * memory or in the index, and none can miss its deadline. A saga that wakes early leaves its entry behind, to be
+ * dropped when it falls due; if it is parked again, it gets another.
+ */
+public final class ParkedSagas implements Encodable {
+    private final Archive archive;
+    private final DeadlineIndex deadlines;
+    private long count;
+
+    ParkedSagas(Archive archive) {
+        this.archive = archive;
+        deadlines = new DeadlineIndex(archive);
+    }
+
+    public long count() {
+        return count;
+    }
+
+    /** No parked saga is due before this. */
+    public long nextDueMs() {
+        return deadlines.nextDueMs();
+    }
+
+    void park(Saga saga) {
+        deadlines.add(saga.dueMs(), archive.append(Stored.PARKED, saga.key(), saga));
+        count++;
+    }
+
+    /** For a saga that isn't in memory. */
+    boolean contains(String key) {
+        Archive.Item item = count == 0 ? null : archive.find(key);
+        return item != null && item.kind() == Stored.PARKED;
+    }
+
+    void countWoken() {
+        count--;
+    }
+
+    /** Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides. */
+    void takeDue(long nowMs, int limit, Consumer<Archive.Item> action) {
+        deadlines.takeDue(nowMs, limit, position -> {
+            Archive.Item latest =
+                    requireNonNull(archive.find(archive.read(position).key()));
+            if (latest.position() == position) {
+                action.accept(latest);
+            }
+        });
+    }
+
+    @Override
+    public void write(Encoder out) {
+        deadlines.write(out.number(count));
+    }
+
+    void load(Decoder in) {
+        count = in.number();
+        deadlines.load(in);
+    }
+}

@@ -1,0 +1,96 @@
+package pay.tessaly.money.saga;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.ledger.Desk;
+
+class ParkedSagasTest {
+    private record Job(String key, long dueMs, boolean isIdle, boolean isFinal) implements Saga {
+        @Override
+        public void forEachOpenCall(Consumer<GatewayCall> action) {}
+
+        @Override
+        public boolean mayBePacked() {
+            return true;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(dueMs).flag(isIdle).flag(isFinal);
+        }
+
+        static Job read(String key, Decoder in) {
+            return new Job(key, in.number(), in.flag(), in.flag());
+        }
+    }
+
+    private final Desk archive = new Desk();
+    private Sagas<Job> sagas = empty();
+
+    private Sagas<Job> empty() {
+        Sagas<Job> made = new Sagas<>(archive, Stored.CHECKOUT, Job::read);
+        made.startParking();
+        return made;
+    }
+
+    private void restart() {
+        byte[] image = sagas.toBytes();
+        sagas = empty();
+        sagas.load(new Decoder(image));
+        assertThat(sagas.toBytes()).isEqualTo(image);
+    }
+
+    @Test
+    void idleSagasStayOutOfMemoryAndOfTheImage() {
+        for (int number = 0; number < 100 * DeadlineIndex.PAGE_ENTRIES; number++) {
+            sagas.add(new Job("j" + number, number, true, false), Effects.NONE);
+        }
+        assertThat(sagas.openCount()).isZero();
+        assertThat(sagas.toBytes()).hasSizeLessThan(1000);
+        assertThat(sagas.isOpen("j7")).isTrue();
+        sagas.wakeDue(Long.MAX_VALUE - 1, 10, Effects.NONE);
+        assertThat(sagas.open()).hasSize(10).allMatch(job -> job.dueMs < 10);
+    }
+
+    /** Sagas wake, are parked again with any deadline, and end, at random. */
+    @Test
+    void everySagaIsInMemoryByItsDeadlineAndNotBefore() {
+        Random random = new Random(1);
+        Map<String, Job> model = new HashMap<>();
+        for (long nowMs = 0; nowMs < 100_000; nowMs += 1000) {
+            for (int change = 0; change < 300; change++) {
+                String key = "j" + random.nextInt(10_000);
+                Job known = model.get(key);
+                int draw = random.nextInt(10);
+                Job next = new Job(key, nowMs + random.nextInt(40_000), draw < 7, draw == 9);
+                assertThat(sagas.find(key)).isEqualTo(known);
+                if (known == null) {
+                    sagas.add(next, Effects.NONE);
+                    model.put(key, next);
+                } else if (!known.isFinal) {
+                    sagas.changed(next, Effects.NONE);
+                    model.put(key, next);
+                }
+            }
+            restart();
+            while (sagas.parked().nextDueMs() <= nowMs) {
+                sagas.wakeDue(nowMs, 7, Effects.NONE);
+            }
+            long parked = 0;
+            for (Job job : model.values()) {
+                boolean isParked = job.isIdle && job.dueMs > nowMs;
+                parked += isParked ? 1 : 0;
+                assertThat(sagas.isOpen(job.key)).isEqualTo(!job.isFinal);
+                assertThat(sagas.findOpen(job.key)).isEqualTo(isParked || job.isFinal ? null : job);
+            }
+            assertThat(sagas.parked().count()).isEqualTo(parked);
+        }
+    }
+}
