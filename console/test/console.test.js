@@ -109,6 +109,64 @@ test("take a payment, refund some of it and pay the seller out", async () => {
   await see("Balanced");
 });
 
+/** @param {string} id */
+const sell = (id) =>
+  api("PUT", `/v1/checkouts/${id}?wait=60`, {
+    shopper: "u",
+    currency: "USD",
+    payment_method: "tok",
+    legs: [{ seller: id, amount: 1000 }],
+  });
+
+test("a refund's dialog names its checkout, and leaves with it", async () => {
+  await Promise.all([sell("a"), sell("b")]);
+  await page.goto(`${base}/#/checkouts/a`);
+  await page.goto(`${base}/#/checkouts/b`);
+  await page.getByRole("link", { name: "b", exact: true }).first().waitFor();
+  await press("Refund");
+  await see("Refund checkout b");
+  await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+});
+
+for (const { noun, place, opener, verb, calls } of [
+  { noun: "refund", place: "checkouts", opener: "Refund", verb: "Refund", calls: /\/refunds\// },
+  { noun: "payout", place: "sellers", opener: "Pay out USD", verb: "Pay out", calls: /\/payouts\/payout-/ },
+]) {
+  test(`a ${noun} whose answer is lost is made once, and one that is too large says what is left`, async () => {
+    await sell(noun);
+    await page.goto(`${base}/#/${place}/${noun}`);
+    await page.route(calls, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await press(opener);
+    await page.getByLabel("Amount in USD").fill("3");
+    await press(verb);
+    await see(`This ${noun} may have gone through`);
+    await page.reload();
+    await press(opener);
+    await see(`The last ${noun} may have gone through`);
+    await press(verb);
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    assert.equal((await api("GET", `/v1/accounts/seller:${noun}:payable?currency=USD`)).balance, 700);
+
+    await press(opener);
+    await page.getByLabel("Amount in USD").fill("8");
+    await press(verb);
+    await page.getByRole("dialog").getByText("only $7.00 is left").waitFor();
+    await press("Close");
+  });
+}
+
+test("a leg shows what is refunded, what waits for the gateway and what is left", async () => {
+  await page.goto(`${base}/#/checkouts/refund`);
+  await see("$3.00 refunded");
+  await api("PUT", "/v1/sandbox", { weather: "outage" });
+  await api("PUT", "/v1/checkouts/refund/refunds/slow", { seller: "refund", amount: 200 });
+  await see("$2.00 of refunds for refund is waiting for the gateway");
+  await see("$5.00 left");
+  await api("PUT", "/v1/sandbox", { weather: "healthy" });
+  await see("$5.00 refunded");
+});
+
 test("users' text stays text, and amounts keep their currency's digits", async () => {
   const legs = [{ seller: "s", amount: 1250 }];
   await api("PUT", "/v1/checkouts/odd", { shopper: "u", currency: "IQD", payment_method: MARKUP, legs });

@@ -1,43 +1,74 @@
-// Everything that moves money. Each dialog picks its id when it opens, so sending it twice can't pay twice.
+// Everything that moves money.
 
-/** @import { Break, Checkout, Transfer } from "./types.js" */
-import { call, session, url } from "./api.js";
+/** @import { Amount, Break, Checkout, Entry, Leg, Transfer } from "./types.js" */
+import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
 import { minorUnits, money, words } from "./format.js";
+import { Once } from "./once.js";
+import { notice } from "./parts.js";
+import { returned } from "./refunded.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
 export const may = (scope) => session.scope === "admin" || session.scope === scope;
 
-/** @param {string} prefix */
-export function newId(prefix) {
-  const bytes = crypto.getRandomValues(new Uint8Array(6));
-  return `${prefix}-${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+/** Shows what was sent last time, if nobody knows what came of it. @param {Once} once */
+function doubtAbout(once) {
+  const doubt = once.doubt();
+  return (
+    doubt &&
+    notice(
+      "warn",
+      `The last ${once.noun} may have gone through`,
+      `Its answer was lost. It keeps its id, ${doubt.id}, so sending it again can't pay twice.`,
+    )
+  );
 }
 
-/** @type {(noun: string, transfer: Transfer) => string} */
-const outcome = (noun, { amount, currency, status, reason }) =>
-  `${noun} of ${money(amount, currency)}: ${status}${reason ? ` (${words(reason).toLowerCase()})` : ""}.`;
+/**
+ * The words for a transfer that is made or under way. One that failed keeps the dialog open.
+ *
+ * @type {(noun: string, transfer: Transfer, left: () => Promise<Amount>) => Promise<string>}
+ */
+async function outcome(noun, { amount, currency, status, reason = "" }, left) {
+  if (status === "failed") {
+    const tooMuch = ["exceeds_captured", "insufficient_funds"].includes(reason);
+    throw new Error(
+      `nothing was paid: ${tooMuch ? `only ${money(await left(), currency)} is left` : words(reason).toLowerCase()}`,
+    );
+  }
+  return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
+}
 
-/** @param {Checkout} checkout */
-export function refund({ id, legs, currency }) {
-  const path = url`/v1/checkouts/${id}/refunds/${newId("refund")}?wait=5`;
+/** @type {(checkout: Checkout, entries: Entry[]) => void} */
+export function refund({ id, legs, currency }, entries) {
+  const once = new Once("refund", id, (refund) => url`/v1/checkouts/${id}/refunds/${refund}?wait=5`);
+  const typed = once.doubt()?.typed;
   const sellers = choice(
     "Seller",
     "seller",
-    legs.map((leg) => [leg.seller, `${leg.seller} (${money(leg.amount, currency)})`]),
+    legs.map((leg) => [leg.seller, `${leg.seller} (${money(returned(leg, entries).left, currency)} left)`]),
+    typed?.seller,
   );
   ask(
     {
-      title: "Refund the shopper",
+      title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion. A refund can't be undone.",
       verb: "Refund",
-      fields: [sellers, input(`Amount in ${currency}`, "amount")],
+      fields: [doubtAbout(once), sellers, input(`Amount in ${currency}`, "amount", typed?.amount)],
     },
-    async (field) =>
-      outcome(
+    async (field) => {
+      const [seller, amount] = [field("seller"), field("amount")];
+      const left = async () => {
+        /** @type {{entries: Entry[]}} */
+        const now = await get(url`/v1/checkouts/${id}/entries`);
+        return returned(/** @type {Leg} */ (legs.find((leg) => leg.seller === seller)), now.entries).left;
+      };
+      return outcome(
         "Refund",
-        await call("PUT", path, { seller: field("seller"), amount: minorUnits(field("amount"), currency) }),
-      ),
+        await once.send({ seller, amount }, { seller, amount: minorUnits(amount, currency) }),
+        left,
+      );
+    },
   );
 }
 
@@ -47,7 +78,7 @@ export function signal(id, action) {
     capture: "The held funds are taken, and the sellers are credited.",
     cancel: "The hold is released, and whatever was captured is refunded.",
   };
-  ask({ title: `${words(action)} this checkout`, lead: lead[action], verb: `${words(action)} checkout` }, async () => {
+  ask({ title: `${words(action)} checkout ${id}`, lead: lead[action], verb: `${words(action)} checkout` }, async () => {
     /** @type {Checkout} */
     const checkout = await call("POST", url`/v1/checkouts/${id}/${action}`);
     return `The checkout is ${checkout.status}.`;
@@ -56,31 +87,44 @@ export function signal(id, action) {
 
 /** @type {(seller: string, currency: string, payable: string) => void} */
 export function payOut(seller, currency, payable) {
-  const path = url`/v1/sellers/${seller}/payouts/${newId("payout")}?wait=5`;
+  const once = new Once("payout", `${seller}/${currency}`, (id) => url`/v1/sellers/${seller}/payouts/${id}?wait=5`);
+  const left = async () => {
+    /** @type {{balance: Amount}} */
+    const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
+    return account.balance > 0 ? account.balance : 0;
+  };
   ask(
     {
       title: `Pay out to ${seller}`,
       lead: `${payable} is payable. A payout can't be undone.`,
       verb: "Pay out",
-      fields: input(`Amount in ${currency}`, "amount"),
+      fields: [doubtAbout(once), input(`Amount in ${currency}`, "amount", once.doubt()?.typed.amount)],
     },
-    async (field) =>
-      outcome("Payout", await call("PUT", path, { currency, amount: minorUnits(field("amount"), currency) })),
+    async (field) => {
+      const amount = field("amount");
+      return outcome("Payout", await once.send({ amount }, { currency, amount: minorUnits(amount, currency) }), left);
+    },
   );
 }
 
 export function startRun() {
-  const id = newId("run");
+  const once = new Once("run", "", (id) => url`/v1/payout-runs/${id}`);
+  const typed = once.doubt()?.typed;
   ask(
     {
       title: "Start a payout run",
       lead: "Every seller whose payable balance is above the minimum is paid all of it, unless their payouts are held.",
       verb: "Pay all sellers",
-      fields: [input("Currency", "currency", "USD"), input("Minimum", "minimum", "10")],
+      fields: [
+        doubtAbout(once),
+        input("Currency", "currency", typed?.currency ?? "USD"),
+        input("Minimum", "minimum", typed?.minimum ?? "10"),
+      ],
     },
     async (field) => {
-      const currency = field("currency");
-      await call("PUT", url`/v1/payout-runs/${id}`, { currency, minimum: minorUnits(field("minimum"), currency) });
+      const [currency, minimum] = [field("currency"), field("minimum")];
+      /** @type {{id: string}} */
+      const { id } = await once.send({ currency, minimum }, { currency, minimum: minorUnits(minimum, currency) });
       return `The run ${id} has started.`;
     },
   );

@@ -9,10 +9,12 @@ export class Problem extends Error {
   /**
    * @param {number} status 0 if no answer came
    * @param {string} detail
+   * @param {string} [code]
    */
-  constructor(status, detail) {
+  constructor(status, detail, code) {
     super(detail);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -62,7 +64,7 @@ export async function request(method, path, body) {
   });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({}));
-    throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`);
+    throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }
   return response;
 }

@@ -28,8 +28,8 @@ export async function perform(action) {
 export const input = (label, name, value) =>
   h("label.field", {}, label, h("input", { name, value, required: true, autocomplete: "off" }));
 
-/** @type {(label: string, name: string, labels: [value: string, label: string][]) => Element} */
-export const choice = (label, name, labels) =>
+/** @type {(label: string, name: string, labels: [value: string, label: string][], chosen?: string) => Element} */
+export const choice = (label, name, labels, chosen) =>
   h(
     "label.field",
     {},
@@ -37,7 +37,7 @@ export const choice = (label, name, labels) =>
     h(
       "select",
       { name },
-      labels.map(([value, text]) => h("option", { value }, text)),
+      labels.map(([value, text]) => h("option", { value, selected: value === chosen }, text)),
     ),
   );
 
@@ -72,6 +72,8 @@ export function ask({ title, lead, verb, fields }, action) {
     confirm,
   );
   dialog.append(form("stack", submit, h("h2", {}, title), h("p.quiet", {}, lead), fields, error, buttons));
+  // A question belongs to the page that asked it.
+  addEventListener("hashchange", () => dialog.close(), { once: true });
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -1,10 +1,12 @@
-/** @import { Entry, Place, Timeline } from "../types.js" */
+/** @import { Child } from "../dom.js" */
+/** @import { Entry, Leg, Place, Timeline } from "../types.js" */
 import { may, refund, signal } from "../actions.js";
 import { Problem, call, get, url } from "../api.js";
 import { perform } from "../dialog.js";
 import { h } from "../dom.js";
 import { duration, money, sentence, time, words } from "../format.js";
 import { badge, button, code, empty, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
+import { returned } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
 import { timeline } from "./timeline.js";
 
@@ -31,11 +33,35 @@ function why({ id, waiting }) {
   );
 }
 
-/** @param {Timeline} checkout */
-const legs = ({ legs, currency }) =>
+/** @type {(checkout: Timeline, entries: Entry[]) => Element[]} */
+const waitingRefunds = ({ legs, currency }, entries) =>
+  legs
+    .map((leg) => ({ seller: leg.seller, amount: returned(leg, entries).waiting }))
+    .filter(({ amount }) => amount > 0)
+    .map(({ seller, amount }) =>
+      notice(
+        "busy",
+        `${money(amount, currency)} of refunds for ${seller} is waiting for the gateway`,
+        "It is saved, and will be paid without being sent again.",
+      ),
+    );
+
+/** @type {(leg: Leg, entries: Entry[], currency: string) => Child} */
+function legStatus(leg, entries, currency) {
+  const { refunded, chargedBack, left } = returned(leg, entries);
+  return [
+    badge(leg.status),
+    refunded > 0 && h("div.quiet", {}, `${money(refunded, currency)} refunded`),
+    chargedBack > 0 && h("div.quiet", {}, `${money(chargedBack, currency)} charged back`),
+    left < leg.amount && h("div", {}, `${money(left, currency)} left`),
+  ];
+}
+
+/** @type {(checkout: Timeline, entries: Entry[]) => Child} */
+const legs = ({ legs, currency }, entries) =>
   table(legs, [
     ["Seller", (leg) => sellerLink(leg.seller)],
-    ["Status", (leg) => badge(leg.status), "wide"],
+    ["Status", (leg) => legStatus(leg, entries, currency), "wide"],
     ["Amount", (leg) => money(leg.amount, currency), "number"],
     ["Fee", (leg) => money(leg.fee, currency), "number"],
     ["Tax", (leg) => money(leg.tax, currency), "number"],
@@ -59,12 +85,12 @@ function postings(entries) {
   );
 }
 
-/** @param {Timeline} checkout */
-const actions = (checkout) =>
+/** @type {(checkout: Timeline, entries: Entry[]) => Child} */
+const actions = (checkout, entries) =>
   may("checkout") && [
     checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
     checkout.phase === "held" && button("Capture", () => signal(checkout.id, "capture"), "primary"),
-    checkout.status === "completed" && button("Refund", () => refund(checkout)),
+    checkout.status === "completed" && button("Refund", () => refund(checkout, entries)),
   ];
 
 /** @type {(id: string) => Promise<{entries: Entry[], failure?: unknown}>} */
@@ -92,9 +118,9 @@ export async function checkoutPage({ id }) {
     heading(
       [money(checkout.total, checkout.currency), quiet(checkout.currency), badge(checkout.status)],
       code(checkout.id),
-      actions(checkout),
+      actions(checkout, entries),
     ),
-    h("div", {}, why(checkout)),
+    h("div", {}, why(checkout), waitingRefunds(checkout, entries)),
     h(
       "div.columns",
       {},
@@ -102,7 +128,7 @@ export async function checkoutPage({ id }) {
         "div",
         {},
         section("Timeline", null, timeline(checkout, entries)),
-        section("Legs", null, legs(checkout)),
+        section("Legs", null, legs(checkout, entries)),
         section(
           "Ledger entries",
           null,

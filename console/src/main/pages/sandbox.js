@@ -1,7 +1,8 @@
 // The controls that only the cluster of `tpay up` has.
 
 /** @import { Cluster, Sandbox } from "../types.js" */
-import { may, newId } from "../actions.js";
+import { may } from "../actions.js";
+import { newId } from "../once.js";
 import { call, get, session, url } from "../api.js";
 import { ask, choice, input, perform } from "../dialog.js";
 import { h } from "../dom.js";
