@@ -116,7 +116,8 @@ public final class Connection implements AutoCloseable {
                 if (!reply.isRetriable()) {
                     throw mayBeSaved && !reply.refusesEveryCopy() ? new OutcomeUnknown(why, null) : new Rejected(reply);
                 }
-                mayBeSaved |= isWrite && !reply.savedNothing();
+                // A node's 429 or 503 speaks only for the copy that it got, and a balancer may have sent another.
+                mayBeSaved |= isWrite;
                 retryAfter = reply.retryAfter();
                 unreachableInARow = 0;
             } catch (IOException e) {

@@ -36,11 +36,6 @@ public record Reply(int status, String text, HttpHeaders headers) {
         return status == 408 || status == 429 || status >= 500;
     }
 
-    /** A proxy's 503 doesn't carry a node's promise that nothing was saved. */
-    boolean savedNothing() {
-        return (status == 429 || status == 503) && json().path("retriable").asBoolean(false);
-    }
-
     /** Whether any copy of the request must get this refusal too. A key or a missing resource can change. */
     boolean refusesEveryCopy() {
         return status == 400 || status == 409 || status == 413 || status == 422;

@@ -29,7 +29,7 @@ public abstract sealed class TessalyException extends Exception {
         }
     }
 
-    /** No node took the request in time. This call saved nothing and never will. */
+    /** A read got no answer in time, or a write reached nobody. This call saved nothing and never will. */
     public static final class Unavailable extends TessalyException {
         Unavailable(String message, @Nullable Throwable cause) {
             super(message, cause);
@@ -37,7 +37,8 @@ public abstract sealed class TessalyException extends Exception {
     }
 
     /**
-     * The write may have been saved, or may still be. Repeat it later with the same id and fields. Never treat it as
+     * The write may have been saved, or may still be, even if every answer was a refusal: a load balancer can send a
+     * request twice and pass on only the second answer. Repeat it later with the same id and fields. Never treat it as
      * failed, and never try a new id: that can charge twice. A 404 from a read proves nothing either.
      */
     public static final class OutcomeUnknown extends TessalyException {
