@@ -64,7 +64,11 @@ class TessalyTest {
     static Stream<Arguments> endings() {
         Line unknown = problem(504, "outcome_unknown");
         return Stream.of(
-                ending("a refusal may be of a balancer's second copy", OutcomeUnknown.class, problem(503, "unavailable"), LONG_OVERLOAD),
+                ending(
+                        "a refusal may be of a balancer's second copy",
+                        OutcomeUnknown.class,
+                        problem(503, "unavailable"),
+                        LONG_OVERLOAD),
                 ending("a refusal doesn't undo a 504", OutcomeUnknown.class, unknown, LONG_OVERLOAD),
                 ending("nor a broken connection", OutcomeUnknown.class, HANG_UP, LONG_OVERLOAD),
                 ending("nor silence", OutcomeUnknown.class, SILENCE, LONG_OVERLOAD),

@@ -22,6 +22,7 @@ import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.payments.Rejections;
+import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.ScaleSuites;
@@ -60,6 +61,15 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, 1),
                             world -> List.of(new Rejections(world))),
                     4),
+            new Listed(
+                    new Suite(
+                            "stuck-calls",
+                            time -> Shape.small(time)
+                                    .withShards(1, 1)
+                                    .withKeyTtlMs(86_400_000)
+                                    .withFaultyMs(1),
+                            world -> List.of(new StuckCalls(world))),
+                    2),
             new Listed(new Suite("bad-packets", Shape::small, world -> standard(world, new BadPackets(world))), 20),
             new Listed(
                     new Suite(

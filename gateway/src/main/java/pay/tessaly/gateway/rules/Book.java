@@ -164,13 +164,13 @@ final class Book {
     }
 
     /** Each operation shows in the search after a lag of its own. */
-    List<Operation> search(String reference, long nowUs) {
+    List<Operation> search(String reference, long nowUs, long leastLagUs) {
         List<Operation> found = new ArrayList<>();
         for (int next = byReference.get(reference);
                 next != 0;
                 next = log.get(next).earlierWithReference()) {
             long lagUs = Math.floorMod(HashCommon.murmurHash3(ids.salt() + next), SEARCH_LAG_US_MAX);
-            if (log.get(next).createdUs() + lagUs <= nowUs) {
+            if (log.get(next).createdUs() + Math.max(lagUs, leastLagUs) <= nowUs) {
                 found.add(log.get(next));
             }
         }

@@ -3,6 +3,7 @@ package pay.tessaly.gateway.rules;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.gateway.Breaches;
 import pay.tessaly.gateway.ControlJson;
 import pay.tessaly.gateway.FeedBreak;
 import pay.tessaly.gateway.OperationType;
@@ -50,6 +51,7 @@ final class ControlApi {
             case "GET /sim/weather" -> json(lane.weather());
             case "PUT /sim/weather" -> schedule(Schedule.steady(weather(body(request, ObjectNode.class))));
             case "PUT /sim/schedule" -> schedule(body(request, Schedule.class));
+            case "PUT /sim/breaches" -> breach(body(request, Breaches.class));
             case "PUT /sim/key-check" -> keyCheck(body(request, KeyCheck.class));
             case "GET /sim/stats" -> json(gateway.stats());
             case "GET /sim/operations" -> dump(Query.of(request));
@@ -84,6 +86,11 @@ final class ControlApi {
     private Response schedule(Schedule schedule) {
         gateway.schedule(schedule, lane.nowUs());
         return json(lane.weather());
+    }
+
+    private Response breach(Breaches wanted) {
+        gateway.breach(wanted);
+        return json(wanted);
     }
 
     private Response keyCheck(KeyCheck wanted) {

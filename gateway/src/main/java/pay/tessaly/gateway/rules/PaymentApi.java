@@ -1,6 +1,10 @@
 package pay.tessaly.gateway.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.gateway.OperationType;
 import pay.tessaly.gateway.Weather;
 import pay.tessaly.http.Handler;
@@ -16,11 +20,17 @@ final class PaymentApi implements Handler {
     private static final Response THROTTLED_WITH_HINT =
             new Response(429, Headers.of("content-type", "application/json", "retry-after", "1"), THROTTLED.body());
 
+    private static final Response PROXY_ERROR =
+            new Response(500, Headers.of("content-type", "text/html"), "<h1>500</h1>".getBytes(UTF_8));
+
     private final Lane lane;
     private final Book book;
     private final Counters counters;
     private final Writes writes;
     private final OperationJson json;
+
+    /** Kept only while answers may be mixed up. */
+    private @Nullable Response lastAnswer;
 
     PaymentApi(Lane lane, Callbacks callbacks) {
         this.lane = lane;
@@ -41,13 +51,15 @@ final class PaymentApi implements Handler {
             answer(kind, SimulatedGateway.UNAUTHORIZED, respond);
         } else if (!lane.gateway().hasCapacity(weather, lane.nowUs())) {
             answer(kind, lane.dice().chance(0.5) ? THROTTLED : THROTTLED_WITH_HINT, respond);
+        } else if (lane.dice().chance(lane.gateway().breaches().proxy500())) {
+            respond.accept(PROXY_ERROR);
+            admit(kind, request, weather, Fault.LATE, _ -> {});
         } else {
-            admit(kind, request, weather, respond);
+            admit(kind, request, weather, lane.dice().fault(weather), respond);
         }
     }
 
-    private void admit(CallKind kind, Request request, Weather weather, Consumer<Response> respond) {
-        Fault fault = lane.dice().fault(weather);
+    private void admit(CallKind kind, Request request, Weather weather, Fault fault, Consumer<Response> respond) {
         if (fault == Fault.DROP_REQUEST) {
             drop(kind, request);
             return;
@@ -56,8 +68,11 @@ final class PaymentApi implements Handler {
             counters.begun.increment();
         }
         if (fault == Fault.LATE) {
+            double lateX = Objects.requireNonNullElse(lane.gateway().breaches().lateX(), 1.0);
             lane.surroundings()
-                    .schedule(lane.dice().lateUs(weather), () -> run(kind, request, weather, fault, respond));
+                    .schedule(
+                            Math.round(lateX * lane.dice().lateUs(weather)),
+                            () -> run(kind, request, weather, fault, respond));
         } else {
             run(kind, request, weather, fault, respond);
         }
@@ -106,7 +121,10 @@ final class PaymentApi implements Handler {
             return new Work.Answer(operation.labels().reference(), () -> json.read(operation));
         } else if (kind == CallKind.SEARCH) {
             String reference = Query.of(request).text("reference");
-            return new Work.Answer(reference, () -> json.list(book.search(reference, lane.nowUs())));
+            return new Work.Answer(
+                    reference,
+                    () -> json.list(book.search(
+                            reference, lane.nowUs(), lane.gateway().breaches().searchLagMs() * 1000)));
         } else if (kind == CallKind.SETTLEMENTS) {
             Query query = Query.of(request);
             long after = query.number("after", 0, 0, Long.MAX_VALUE);
@@ -134,6 +152,13 @@ final class PaymentApi implements Handler {
 
     private void answer(CallKind kind, Response response, Consumer<Response> respond) {
         counters.answered(kind, response.status());
-        respond.accept(response);
+        respond.accept(kind == CallKind.SETTLEMENTS ? response : mixedUp(response));
+    }
+
+    private Response mixedUp(Response own) {
+        double share = lane.gateway().breaches().wrongAnswer();
+        Response earlier = lastAnswer;
+        lastAnswer = share > 0 ? own : null;
+        return earlier != null && lane.dice().chance(share) ? earlier : own;
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import javax.crypto.spec.SecretKeySpec;
+import pay.tessaly.gateway.Breaches;
 import pay.tessaly.gateway.DumpPage;
 import pay.tessaly.gateway.GatewayStats;
 import pay.tessaly.gateway.Schedule;
@@ -37,6 +38,7 @@ public final class SimulatedGateway {
     private final SecretKeySpec webhookSecret;
     private final TokenBucket capacity = new TokenBucket();
     private volatile Conditions conditions = Conditions.INITIAL;
+    private volatile Breaches breaches = Breaches.NONE;
     private volatile boolean checksKeys = true;
     private int lanes;
 
@@ -79,6 +81,19 @@ public final class SimulatedGateway {
     /** With the check off, every call runs as new, whatever its idempotency key. */
     public void checkKeys(boolean enabled) {
         checksKeys = enabled;
+    }
+
+    public void breach(Breaches from) {
+        breaches = from;
+    }
+
+    Breaches breaches() {
+        return breaches;
+    }
+
+    long keyTtlUs() {
+        Long droppedMs = breaches.keyTtlMs();
+        return droppedMs == null ? conditions.keyTtlUs() : Math.min(conditions.keyTtlUs(), droppedMs * 1000);
     }
 
     public GatewayStats stats() {

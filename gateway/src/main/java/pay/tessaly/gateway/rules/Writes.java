@@ -58,8 +58,7 @@ final class Writes {
     private boolean remembers(int known, long nowUs) {
         return known != 0
                 && lane.gateway().checksKeys()
-                && nowUs - book.log.get(known).createdUs()
-                        < lane.gateway().conditions().keyTtlUs();
+                && nowUs - book.log.get(known).createdUs() < lane.gateway().keyTtlUs();
     }
 
     private @Nullable Operation parent(Order order) {

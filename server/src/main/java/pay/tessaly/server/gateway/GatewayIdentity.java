@@ -95,16 +95,20 @@ final class GatewayIdentity {
     }
 
     private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings, FeatureLevel level) {
+        String mark = settings.get(markSetting(place));
         String first;
         try {
             first = rows.hasNext() ? rows.next().movement().id() : "";
         } catch (MalformedException _) {
-            onFailure();
-            return;
+            // A feed that can't be read gives no mark, and must not stop payments for that.
+            if (mark != null) {
+                onFailure();
+                return;
+            }
+            first = "";
         }
         answers++;
         keySuspect = false;
-        String mark = settings.get(markSetting(place));
         if (mark == null) {
             judgeByAddress(first, settings, level);
         } else if (first.equals(mark) || terms.mayStartEmpty()) {
