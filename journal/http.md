@@ -75,3 +75,32 @@ the record's position, scrambled.
 
 Reading the record back one page after another cost 2.9 us an operation. Pages are now numbered and fetched 16 at a
 time, which gave 1.8 us on an overloaded machine.
+
+## What a connection may hold
+
+A client with no key pipelined 100,000 requests on each of 400 connections and read nothing. A node with a 600 MB heap died.
+Reading did stop at 16 queued requests, but Netty's decoder first turned all that one read had brought into objects, and
+the budget counted each as its 30 bytes of text.
+
+| Option | Outcome |
+| --- | --- |
+| Close a connection that pipelines too much | Breaks honest clients: a test already sends 500 in one write |
+| Count each request's real cost, and let the budget close the worst | The same, only later |
+| **Pause the decoder between requests** | The rest waits as bytes, mostly in the kernel. With the 400 connections open, the node accepted 400 of 400 checkouts |
+
+Unsent answers are now read from the channel's own count, for both protocols, and the budget is a quarter of the heap
+where it was a fixed 128 MiB for each loop.
+
+Abandoned waits were a second leak: a held request kept its 70 KB for up to a minute after its client had gone. A wait now
+drops its request when it starts, and ends when the client does. After 60,040 abandoned waits the node had answered 601 of
+601 other reads. A client that half-closes can't be told from one that has left, so both get their answer at once.
+
+Netty closes a half-closed channel when reading is switched back on. That lost every pipelined answer but the first
+until reading was left off.
+
+## Finding the gateway's version of HTTP
+
+With TLS, ALPN says. In plain text the client tries HTTP/2 and falls back when the connection ends without the server's
+settings. Falling back only on a reply that starts with `HTTP/1.` would be exact, but some servers just close. And
+falling back for good would strand a client whose HTTP/2-only gateway was restarting, so each version gets its turn
+again. No request is written before the settings, so a wrong guess costs one connection and never a call.
