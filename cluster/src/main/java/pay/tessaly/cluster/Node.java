@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +19,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.directory.Membership;
+import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
@@ -44,6 +44,8 @@ import pay.tessaly.cluster.survey.Survey;
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int MAX_IMPORTS = 3;
+    private static final String DISK_CHECK = "disk";
+    private static final long DISK_CHECK_MS = 500;
 
     private final Member self;
     private final View view = new View();
@@ -53,6 +55,8 @@ public final class Node {
     private final Departure departure = new Departure();
     private final Storage storage;
     private final Membership membership;
+    private final ClusterClock clock;
+    private final Readiness readiness;
     private final Survey survey;
     private final Replicas.Shared shared;
     private final Set<String> turnedAway = ConcurrentHashMap.newKeySet();
@@ -61,12 +65,12 @@ public final class Node {
     private final Map<Integer, Integer> laneOfShard = new ConcurrentHashMap<>();
 
     private Consumer<Letter> letterObserver = _ -> {};
-    private volatile boolean caughtUp;
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
     public Node(NodeConfig config, Host host, Service.Factory services) {
         self = config.self();
-        for (Loop loop : host.loops()) {
+        clock = new ClusterClock(host.loops().getFirst(), view.health());
+        for (Loop loop : host.loops().stream().map(clock::on).toList()) {
             int index = lanes.size();
             Mail mail = new Mail(loop, view, (address, packet) -> {
                 if (address.equals(self.address())) {
@@ -79,7 +83,8 @@ public final class Node {
             lanes.add(lane);
             inboxes.add(new Inbox(loop, lane.router(), (from, letter) -> deliver(lane, from, letter)));
         }
-        membership = new Membership(lanes.getFirst(), config, host, departure::hasBegun, this::place);
+        membership = new Membership(lanes.getFirst(), config, host, clock, departure::hasBegun, this::place);
+        readiness = new Readiness(self, view, departure, host.loops().getFirst());
         survey = new Survey(lanes.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes());
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
@@ -94,7 +99,17 @@ public final class Node {
 
     public void start() {
         lanes.forEach(lane -> lane.loop().execute(replicas.get(lane.index())::start));
-        lanes.getFirst().loop().execute(membership::start);
+        Loop first = lanes.getFirst().loop();
+        first.execute(membership::start);
+        first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
+    }
+
+    private void checkDisk() {
+        if (storage.isNearlyFull()) {
+            view.health().fail(DISK_CHECK, "this node's disk is nearly full");
+        } else {
+            view.health().pass(DISK_CHECK);
+        }
     }
 
     private void place() {
@@ -194,6 +209,11 @@ public final class Node {
 
     private void deliver(Lane lane, String from, Letter letter) {
         letterObserver.accept(letter);
+        if (letter.type() == Letter.Type.PEER && !clock.isChecked()) {
+            // Taking no part in consensus keeps it from leading. The sender, at least, is there to tell the time.
+            lanes.getFirst().loop().execute(() -> membership.ping(from));
+            return;
+        }
         switch (letter.type()) {
             case GOSSIP -> membership.receive(from, letter.body());
             case SURVEY -> survey.receive(from, letter.body());
@@ -204,43 +224,7 @@ public final class Node {
 
     /** Why this node shouldn't be sent requests, or empty if it should. */
     public String whyNotReady() {
-        if (!isFounded()) {
-            return view.hasPlacement()
-                    ? "the cluster is being founded"
-                    : "this node has joined no cluster yet; a new one needs init";
-        }
-        if (departure.hasBegun()) {
-            return "the node is shutting down";
-        }
-        Member listed = view.placement().member(self.name());
-        if (listed == null || !listed.address().equals(self.address())) {
-            return "the directory has yet to admit this node";
-        }
-        // Until it is empty it keeps its clients, whom the others have least time for while they copy its shards.
-        if (listed.state() == Member.State.REMOVED
-                && view.placement().shards().stream().noneMatch(shard -> shard.involves(self.name()))) {
-            return "this node has been removed from the cluster";
-        }
-        for (Shard shard : view.placement().shards()) {
-            if (shard.id() == Shard.DIRECTORY_ID) {
-                continue;
-            }
-            ReplicaStatus status = view.replicas().get(shard.id());
-            ReplicaStatus.State state = status == null ? ReplicaStatus.State.LOADING : status.state();
-            if (!caughtUp && shard.slotOf(self.name()) != Shard.NO_SLOT && state != ReplicaStatus.State.CURRENT) {
-                return "this node's replica of shard " + shard.id() + " is "
-                        + state.name().toLowerCase(Locale.ROOT);
-            }
-            if (view.liveLeader(shard.id()) == Shard.NO_SLOT && !(caughtUp && knowsAnyLeader())) {
-                return "this node knows of no live leader of shard " + shard.id();
-            }
-        }
-        caughtUp = true;
-        return "";
-    }
-
-    private boolean knowsAnyLeader() {
-        return view.replicas().keySet().stream().anyMatch(shard -> view.liveLeader(shard) != Shard.NO_SLOT);
+        return readiness.whyNot();
     }
 
     /** The oldest build that this node talks to. */

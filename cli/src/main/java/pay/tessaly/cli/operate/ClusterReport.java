@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
 public record ClusterReport(JsonNode json) {
-    private static final int MAX_SHARDS_SHOWN = 8;
+    private static final int MAX_LINES_SHOWN = 8;
 
     public Stream<JsonNode> nodes() {
         return json.path("nodes").valueStream();
@@ -59,18 +59,18 @@ public record ClusterReport(JsonNode json) {
                     node.path("zone").asString(),
                     String.join(",", texts(node.path("roles"))),
                     node.path("cores").asString(),
-                    node.path("state").asString() + (node.path("alive").asBoolean() ? "" : ", down"),
+                    node.path("state").asString()
+                            + (node.path("alive").asBoolean() ? "" : ", down")
+                            + (node.path("impaired").asBoolean(false) ? ", impaired" : ""),
                     replicas.getOrDefault(name, 0L).toString(),
                     leaders.getOrDefault(name, 0L).toString()));
         });
         rows.print(out);
+        printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))
                 .toList();
-        notable.stream().limit(MAX_SHARDS_SHOWN).forEach(shard -> out.println(describe(shard)));
-        if (notable.size() > MAX_SHARDS_SHOWN) {
-            out.println("And " + (notable.size() - MAX_SHARDS_SHOWN) + " more, which --json lists.");
-        }
+        printSome(notable.stream().map(ClusterReport::describe).toList(), out);
         out.printf(
                 "Cluster %s has %d nodes and %d shards: %d without a leader, %d short of a replica, %d moving.%n",
                 json.path("cluster").asString(),
@@ -79,6 +79,23 @@ public record ClusterReport(JsonNode json) {
                 leaders.getOrDefault("", 0L),
                 shards().filter(shard -> shard.has("leader") && !isWhole(shard)).count(),
                 shards().filter(shard -> shard.has("move")).count());
+    }
+
+    private static Stream<String> failingChecks(JsonNode node) {
+        return node.path("failing_checks")
+                .valueStream()
+                .map(check -> "Node %s fails the check %s: %s"
+                        .formatted(
+                                node.path("name").asString(),
+                                check.path("check").asString(),
+                                check.path("detail").asString()));
+    }
+
+    private static void printSome(List<String> lines, PrintStream out) {
+        lines.stream().limit(MAX_LINES_SHOWN).forEach(out::println);
+        if (lines.size() > MAX_LINES_SHOWN) {
+            out.println("And " + (lines.size() - MAX_LINES_SHOWN) + " more, which --json lists.");
+        }
     }
 
     public static String describe(JsonNode shard) {

@@ -7,12 +7,15 @@ import java.util.Map;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 
-/** The placement, with the replicas of each node that is alive, in the order in which they were heard. */
-public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>> alive) implements Encodable {
+/** The placement, with the replicas and health of each node that is alive, in the order in which they were heard. */
+public record ClusterStatus(
+        Placement placement, Map<String, List<ReplicaStatus>> alive, Map<String, HealthReport> health)
+        implements Encodable {
     /** For each shard, the slot of its live leader or {@link Shard#NO_SLOT}. A node that has just died is outbid by the later word of its successor. */
     public int[] leaders() {
         int[] slots = new int[placement.shards().size()];
@@ -29,12 +32,17 @@ public record ClusterStatus(Placement placement, Map<String, List<ReplicaStatus>
     public void write(Encoder out) {
         placement.write(out);
         out.list(alive.entrySet(), (node, to) -> to.text(node.getKey()).list(node.getValue(), ReplicaStatus::write));
+        health.forEach((node, report) -> report.write(out.text(node)));
     }
 
     public static ClusterStatus read(Decoder in) {
-        ClusterStatus status = new ClusterStatus(Placement.read(in), new LinkedHashMap<>());
+        ClusterStatus status = new ClusterStatus(Placement.read(in), new LinkedHashMap<>(), new LinkedHashMap<>());
         for (int left = in.count(); left > 0; left--) {
             status.alive.put(in.text(), in.list(ReplicaStatus::read));
+        }
+        // Release 0.2 neither sends this nor reads it.
+        while (in.remaining() > 0) {
+            status.health.put(in.text(), HealthReport.read(in));
         }
         return status;
     }

@@ -5,17 +5,24 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 
 /** What can be asked of the directory's leader. */
 public sealed interface DirectoryQuery extends Encodable {
     /**
-     * Answered with a {@link HeartbeatAnswer}.
+     * Answered with a {@link HeartbeatAnswer} and then, except by release 0.2, the placement's version.
      *
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
      */
-    record Heartbeat(Member member, boolean leaving, long leadersDigest, List<ReplicaStatus> replicas, Build build)
+    record Heartbeat(
+            Member member,
+            boolean leaving,
+            long leadersDigest,
+            List<ReplicaStatus> replicas,
+            Build build,
+            HealthReport health)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -29,9 +36,11 @@ public sealed interface DirectoryQuery extends Encodable {
                     boolean leaving,
                     long leadersDigest,
                     List<ReplicaStatus> replicas,
-                    Build build) -> {
+                    Build build,
+                    HealthReport health) -> {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
+                health.write(out);
             }
             case Status() -> out.number(1);
         }
@@ -41,7 +50,13 @@ public sealed interface DirectoryQuery extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 ->
-                new Heartbeat(Member.read(in), in.flag(), in.number(), in.list(ReplicaStatus::read), Build.read(in));
+                new Heartbeat(
+                        Member.read(in),
+                        in.flag(),
+                        in.number(),
+                        in.list(ReplicaStatus::read),
+                        Build.read(in),
+                        in.remaining() == 0 ? HealthReport.HEALTHY : HealthReport.read(in));
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

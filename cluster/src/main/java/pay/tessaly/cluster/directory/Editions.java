@@ -37,12 +37,13 @@ final class Editions {
         sentBytes = 0;
     }
 
-    /** What takes a node from that version to this placement, or null if too much has been sent just now. */
+    /** What takes a node from that version to the newest, or null if too much has been sent just now. */
     @Nullable
-    Encodable update(long fromVersion, Placement to) {
+    Encodable update(long fromVersion) {
         if (sentBytes > MAX_BYTES_PER_TICK) {
             return null;
         }
+        Placement to = byVersion.lastEntry().getValue();
         Placement from = get(fromVersion);
         byte[] letter = (from == null ? new Gossip.News(to) : new Gossip.Changed(Change.between(from, to))).toBytes();
         sentBytes += letter.length;

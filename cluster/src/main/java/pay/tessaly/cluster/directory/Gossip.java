@@ -4,6 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -12,6 +13,18 @@ import pay.tessaly.cluster.placement.Placement;
 sealed interface Gossip extends Encodable {
     /** From a node that has a placement, or with version 0 from one that has none. */
     record Hello(long version) implements Gossip {}
+
+    /** A {@link Hello} that is always answered. From level V0_3 on. */
+    record Ping(long version, long askedMs) implements Gossip {}
+
+    /**
+     * @param askedMs from the ping, and so by its sender's steady clock
+     * @param systemMs the system's time of day
+     * @param checkedMs the time of day that the node goes by
+     */
+    record Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) implements Gossip {
+        static final long UNCHECKED = 0;
+    }
 
     record News(Placement placement) implements Gossip {}
 
@@ -35,6 +48,14 @@ sealed interface Gossip extends Encodable {
                 out.number(3).text(founder).text(obstacle);
             case Found(Founding founding) -> founding.write(out.number(4));
             case Changed(Change change) -> change.write(out.number(5));
+            case Ping(long version, long askedMs) ->
+                out.number(6).number(version).number(askedMs);
+            case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) ->
+                health.write(out.number(7)
+                        .number(version)
+                        .number(askedMs)
+                        .number(systemMs)
+                        .number(checkedMs));
         }
     }
 
@@ -47,6 +68,8 @@ sealed interface Gossip extends Encodable {
             case 3 -> new Waiting(in.text(), in.text());
             case 4 -> new Found(Founding.read(in));
             case 5 -> new Changed(Change.read(in));
+            case 6 -> new Ping(in.number(), in.number());
+            case 7 -> new Pong(in.number(), in.number(), in.number(), in.number(), HealthReport.read(in));
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.directory;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -10,12 +11,14 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Terms;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.service.Lane;
@@ -23,17 +26,14 @@ import pay.tessaly.cluster.store.Format;
 
 /**
  * Keeps one node's placement up to date, and tells the directory that the node is alive. Placements spread between a
- * few neighbours of each node, so neither the directory nor an idle node does more in a larger cluster. It runs on
- * lane 0.
+ * few {@link GossipPeers} of each node, so neither the directory nor an idle node does more in a larger cluster. It
+ * runs on lane 0.
  */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final String FILE = "node";
     private static final long TICK_MS = 500;
     private static final int TICKS_PER_SEED_GREETING = 10;
-
-    /** How far ahead in the list of members each neighbour is. */
-    private static final List<Integer> NEIGHBOURS = List.of(1, 7, 43, 257);
 
     private final Lane lane;
     private final Member self;
@@ -46,10 +46,15 @@ public final class Membership {
     private final Lobby lobby;
     private final Pulse pulse;
     private final Editions editions = new Editions();
-    private List<String> neighbours;
+    private final ClusterClock clock;
+    private final PeerMonitor monitor;
+    private final LeaseRenewal renewal;
+    private GossipPeers peers;
+    private long stepsWalked;
     private long askedForVersion;
 
-    public Membership(Lane lane, NodeConfig config, Host host, BooleanSupplier leaving, Runnable onChange) {
+    public Membership(
+            Lane lane, NodeConfig config, Host host, ClusterClock clock, BooleanSupplier leaving, Runnable onChange) {
         this.lane = lane;
         self = config.self();
         seeds = config.seeds();
@@ -59,8 +64,11 @@ public final class Membership {
         this.worker = host.workers().get();
         this.onChange = onChange;
         lobby = new Lobby(lane.loop(), self, this::send);
-        pulse = new Pulse(lane, self, newestLevel, leaving);
-        neighbours = seeds;
+        this.clock = clock;
+        monitor = new PeerMonitor(lane.loop(), clock, lane.view().health());
+        renewal = new LeaseRenewal(lane.loop(), lane.view().settings());
+        pulse = new Pulse(lane, self, newestLevel, leaving, renewal);
+        peers = new GossipPeers(List.of(self.address()), 0);
         Decoder saved = Format.NODE.read(disk, FILE);
         if (saved != null) {
             String name = saved.text();
@@ -70,7 +78,7 @@ public final class Membership {
             }
             lane.view().adopt(Placement.read(saved));
             terms.check(lane.view().placement().settings());
-            editions.add(lane.view().placement());
+            learn(lane.view().placement());
         }
     }
 
@@ -86,26 +94,49 @@ public final class Membership {
     private void tick() {
         editions.tick();
         askedForVersion = 0;
-        greet(neighbours);
         if (!lane.view().hasPlacement()) {
-            lobby.tick();
-        } else if (!pulse.isAnswered() && lane.loop().random().nextInt(TICKS_PER_SEED_GREETING) == 0) {
-            // After a long absence, its neighbours and the directory that it knew may all be gone.
             greet(seeds);
+            lobby.tick();
+            return;
+        }
+        peers.sample().forEach(this::ping);
+        if (hasPings()) {
+            monitor.tick(peers.sample());
+            renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
+        } else {
+            clock.trustSystem();
+        }
+        if (!pulse.isAnswered()) {
+            ping(peers.walk(++stepsWalked));
+            // After a long absence, all the members that it knew may be gone.
+            if (stepsWalked % TICKS_PER_SEED_GREETING == 1) {
+                greet(seeds);
+            }
+        } else if (renewal.trailsDirectory()) {
+            ping(lane.view()
+                    .placement()
+                    .address(Shard.DIRECTORY_ID, lane.loop().random().nextInt(Shard.SLOTS)));
         }
     }
 
     private void follow() {
-        List<String> members =
-                lane.view().placement().members().stream().map(Member::address).toList();
-        int own = members.indexOf(self.address());
-        neighbours = own < 0
-                ? seeds
-                : NEIGHBOURS.stream()
-                        .map(ahead -> members.get((own + ahead) % members.size()))
-                        .distinct()
-                        .toList();
+        peers = GossipPeers.of(lane.view().placement(), self);
+        if (!hasPings()) {
+            clock.trustSystem();
+        }
         onChange.run();
+    }
+
+    private boolean hasPings() {
+        return lane.view().hasPlacement()
+                && lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+    }
+
+    /** Compares placements with another node and, if the cluster's level allows it, clocks and health too. */
+    public void ping(String address) {
+        if (!address.equals(self.address())) {
+            send(address, hasPings() ? new Gossip.Ping(version(), lane.loop().nowMs()) : new Gossip.Hello(version()));
+        }
     }
 
     private void greet(List<String> addresses) {
@@ -114,30 +145,59 @@ public final class Membership {
 
     public void receive(String from, Decoder letter) {
         Gossip gossip = Gossip.read(letter);
-        if (gossip instanceof Gossip.News(Placement placement)) {
-            offer(placement);
-        } else if (gossip instanceof Gossip.Changed(Change change)) {
-            Placement base = editions.get(change.fromVersion());
-            if (base != null && change.toVersion() > editions.newestVersion()) {
-                offer(change.applyTo(base));
+        switch (gossip) {
+            case Gossip.News(Placement placement) -> offer(placement);
+            case Gossip.Changed(Change change) -> {
+                Placement base = editions.get(change.fromVersion());
+                if (base != null && change.toVersion() > editions.newestVersion()) {
+                    offer(change.applyTo(base));
+                }
             }
-        } else if (gossip instanceof Gossip.Hello(long version) && version > editions.newestVersion()) {
-            // Several neighbours announce each version, and one copy is enough.
-            if (version > askedForVersion) {
-                askedForVersion = version;
-                send(from, new Gossip.Hello(version()));
+            case Gossip.Ping ping -> onPing(from, ping);
+            case Gossip.Pong pong -> {
+                askIfNewer(from, pong.version());
+                monitor.hear(from, pong, peers.sample());
+                renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
             }
-        } else if (lane.view().hasPlacement()) {
-            update(from, gossip instanceof Gossip.Hello(long version) ? version : 0);
-        } else if (editions.newestVersion() == 0) {
-            receiveInLobby(from, gossip);
+            case Gossip.Hello(long version) when version > 0 || lane.view().hasPlacement() -> onHello(from, version);
+            case Gossip.Hello _, Gossip.Enlist _, Gossip.Waiting _, Gossip.Found _ -> {
+                if (editions.newestVersion() == 0) {
+                    receiveInLobby(from, gossip);
+                } else {
+                    update(from, 0);
+                }
+            }
+        }
+    }
+
+    private void onPing(String from, Gossip.Ping ping) {
+        askIfNewer(from, ping.version());
+        update(from, ping.version());
+        if (lane.view().hasPlacement()) {
+            send(from, monitor.answer(ping, version()));
+        }
+    }
+
+    private void onHello(String from, long version) {
+        askIfNewer(from, version);
+        update(from, version);
+        if (version > 0 && !hasPings()) {
+            // Nodes of release 0.2 answer no greeting, so until the upgrade ends, one of their own must do.
+            renewal.onMajority(OptionalLong.of(lane.loop().nowMs()));
+        }
+    }
+
+    /** Several peers announce each version, and one copy is enough. */
+    private void askIfNewer(String address, long theirVersion) {
+        renewal.onAnnounced(theirVersion);
+        if (theirVersion > Math.max(editions.newestVersion(), askedForVersion)) {
+            askedForVersion = theirVersion;
+            send(address, new Gossip.Hello(version()));
         }
     }
 
     private void update(String address, long theirVersion) {
-        Encodable update = theirVersion < version()
-                ? editions.update(theirVersion, lane.view().placement())
-                : null;
+        Encodable update = theirVersion < version() ? editions.update(theirVersion) : null;
         if (update != null) {
             send(address, update);
         }
@@ -145,7 +205,7 @@ public final class Membership {
 
     private void receiveInLobby(String from, Gossip gossip) {
         switch (gossip) {
-            case Gossip.Hello _, Gossip.News _, Gossip.Changed _ -> lobby.greet(from);
+            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
             case Gossip.Found(Founding founding) -> {
@@ -170,15 +230,16 @@ public final class Membership {
             return;
         }
         terms.check(placement.settings());
-        editions.add(placement);
+        learn(placement);
         worker.execute(() -> {
             save(disk, self.name(), placement);
             lane.loop().execute(() -> {
                 boolean first = !lane.view().hasPlacement();
                 lane.view().adopt(placement);
                 follow();
-                greet(neighbours);
+                greet(peers.audience());
                 if (first) {
+                    peers.sample().forEach(this::ping);
                     LOG.info("this node belongs to the cluster {}", placement.clusterName());
                     pulse.start();
                 }
@@ -192,8 +253,15 @@ public final class Membership {
         return lobby.obstacle();
     }
 
+    private void learn(Placement placement) {
+        editions.add(placement);
+        lane.view().settings().learn(placement);
+        renewal.onNewPlacement();
+    }
+
+    /** Only the first placement must be saved before it is passed on. The directory has committed every later one. */
     private long version() {
-        return lane.view().hasPlacement() ? lane.view().placement().version() : 0;
+        return lane.view().hasPlacement() ? editions.newestVersion() : 0;
     }
 
     private void send(String address, Encodable gossip) {

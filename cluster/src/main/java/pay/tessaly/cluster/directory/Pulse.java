@@ -2,6 +2,7 @@ package pay.tessaly.cluster.directory;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -20,15 +21,17 @@ final class Pulse {
     private final Member self;
     private final FeatureLevel newestLevel;
     private final BooleanSupplier leaving;
+    private final LeaseRenewal renewal;
     private long leadersDigest;
     private boolean waiting;
     private boolean answered;
 
-    Pulse(Lane lane, Member self, FeatureLevel newestLevel, BooleanSupplier leaving) {
+    Pulse(Lane lane, Member self, FeatureLevel newestLevel, BooleanSupplier leaving, LeaseRenewal renewal) {
         this.lane = lane;
         this.self = self;
         this.newestLevel = newestLevel;
         this.leaving = leaving;
+        this.renewal = renewal;
     }
 
     static long periodMs(Placement placement) {
@@ -49,17 +52,20 @@ final class Pulse {
                     leaving.getAsBoolean(),
                     leadersDigest,
                     List.copyOf(lane.view().replicas().values()),
-                    new Build(newestLevel, lane.view().placement().level().required()));
-            lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, this::onAnswer);
+                    new Build(newestLevel, lane.view().placement().level().required()),
+                    lane.view().health().report());
+            long askedMs = lane.loop().nowMs();
+            lane.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
         }
         lane.loop().schedule(periodMs(lane.view().placement()), this::start);
     }
 
-    private void onAnswer(Answer answer) {
+    private void onAnswer(Answer answer, long askedMs) {
         waiting = false;
         answered = answer instanceof Answer.Ok;
         if (answer instanceof Answer.Ok ok) {
-            switch (HeartbeatAnswer.read(ok.body())) {
+            Decoder body = ok.body();
+            switch (HeartbeatAnswer.read(body)) {
                 case HeartbeatAnswer.NoNews() -> {}
                 case HeartbeatAnswer.Leading(long digest, List<Integer> slots) -> {
                     leadersDigest = digest;
@@ -67,6 +73,7 @@ final class Pulse {
                 }
                 case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
             }
+            renewal.onDirectory(body.remaining() == 0 ? 0 : body.number(), askedMs);
         }
     }
 }

@@ -84,6 +84,12 @@ final class Roster implements Health {
     }
 
     @Override
+    public boolean isImpaired(String node) {
+        Heard last = heard.get(node);
+        return last != null && last.heartbeat.health().impaired();
+    }
+
+    @Override
     public @Nullable ReplicaStatus replica(String node, int shard) {
         Heard last = heard.get(node);
         if (last != null && of(node).isAlive()) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.ClusterLevel;
@@ -23,14 +24,14 @@ import pay.tessaly.cluster.service.Tenure;
 
 /** The directory's leader: it hears the nodes' heartbeats, and decides the next placement. */
 final class Supervisor implements Tenure {
-    private static final Answer NO_NEWS = Answer.ok(new HeartbeatAnswer.NoNews());
+    private static final byte[] NO_NEWS = new HeartbeatAnswer.NoNews().toBytes();
     private static final int ROUNDS_PER_HEARTBEAT = 3;
 
     private final Loop loop;
     private final Directory directory;
     private final Leader leader;
     private final Roster roster;
-    private Answer leaders = NO_NEWS;
+    private byte[] leaders = NO_NEWS;
     private long leadersDigest;
     private long proposedVersion;
     private long nextRoundMs;
@@ -65,7 +66,9 @@ final class Supervisor implements Tenure {
         if (!roster.hear(heartbeat)) {
             return Answer.ok(new HeartbeatAnswer.NameTaken());
         }
-        return heartbeat.leadersDigest() == leadersDigest ? NO_NEWS : leaders;
+        byte[] news = heartbeat.leadersDigest() == leadersDigest ? NO_NEWS : leaders;
+        return Answer.ok(out ->
+                out.raw(news, 0, news.length).number(directory.placement().version()));
     }
 
     /** A new leader mustn't take a node for silent only because it hasn't heard from it yet. */
@@ -77,8 +80,12 @@ final class Supervisor implements Tenure {
 
     private ClusterStatus status() {
         Map<String, List<ReplicaStatus>> alive = new LinkedHashMap<>();
-        roster.alive().forEach(last -> alive.put(last.member().name(), last.replicas()));
-        return new ClusterStatus(directory.placement(), alive);
+        Map<String, HealthReport> health = new LinkedHashMap<>();
+        roster.alive().forEach(last -> {
+            alive.put(last.member().name(), last.replicas());
+            health.put(last.member().name(), last.health());
+        });
+        return new ClusterStatus(directory.placement(), alive, health);
     }
 
     @Override
@@ -91,7 +98,7 @@ final class Supervisor implements Tenure {
         var leading = HeartbeatAnswer.Leading.of(status().leaders());
         boolean allLed = !leading.slots().contains(Shard.NO_SLOT);
         if (allLed || roster.isComplete()) {
-            leaders = Answer.ok(leading);
+            leaders = leading.toBytes();
             leadersDigest = leading.digest();
         }
         Placement now = directory.placement();

@@ -16,6 +16,10 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
     /** @param detail what is wrong, for an operator */
     public record Failure(String check, String detail) {}
 
+    public boolean fails(String check) {
+        return failures.stream().anyMatch(failure -> failure.check.equals(check));
+    }
+
     @Override
     public void write(Encoder out) {
         out.flag(impaired)

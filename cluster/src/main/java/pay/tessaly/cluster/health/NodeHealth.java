@@ -48,6 +48,10 @@ public final class NodeHealth {
         return !impairment.isEmpty();
     }
 
+    boolean hasNeverPassed(String check) {
+        return neverPassed.contains(check);
+    }
+
     /** @param why empty if it isn't impaired */
     void setImpairment(String why) {
         impairment = why;

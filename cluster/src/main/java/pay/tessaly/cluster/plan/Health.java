@@ -21,6 +21,9 @@ public interface Health {
 
     Presence of(String node);
 
+    /** Whether it last said that it shouldn't lead. */
+    boolean isImpaired(String node);
+
     /** Null unless the node is alive and has a copy of the shard. */
     @Nullable
     ReplicaStatus replica(String node, int shard);

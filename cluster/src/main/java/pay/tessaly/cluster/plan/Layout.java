@@ -40,7 +40,7 @@ public final class Layout {
                 added,
                 (shard, slot) ->
                         new Leaders.Place(requireNonNull(members.get(shard.node(slot))), Leaders.Place.ANY_LANE),
-                _ -> true));
+                (_, _) -> true));
     }
 
     public List<Shard> shards() {

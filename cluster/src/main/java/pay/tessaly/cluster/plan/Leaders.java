@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
@@ -48,11 +48,11 @@ final class Leaders {
 
     private final List<Shard> shards;
     private final List<List<Place>> places;
-    private final Predicate<Member> mayLead;
+    private final BiPredicate<Shard, Member> mayLead;
     private final Tally byNode = new Tally();
     private final Map<Place, Set<Integer>> led = new LinkedHashMap<>();
 
-    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, Predicate<Member> mayLead) {
+    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
         this.shards = new ArrayList<>(shards);
         this.mayLead = mayLead;
         places = shards.stream()
@@ -64,7 +64,7 @@ final class Leaders {
 
     /** @param shards all of one kind, in the order of their indexes */
     static List<Shard> balance(
-            List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, Predicate<Member> mayLead) {
+            List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
         Leaders leaders = new Leaders(shards, placeOf, mayLead);
         shards.forEach(shard -> leaders.count(shard, 1));
         shards.forEach(leaders::replaceIfUnfit);
@@ -149,7 +149,7 @@ final class Leaders {
     }
 
     private boolean isFit(Shard shard, int slot) {
-        return !isMoving(shard, slot) && mayLead.test(at(shard, slot).node);
+        return !isMoving(shard, slot) && mayLead.test(shard, at(shard, slot).node);
     }
 
     private static boolean isMoving(Shard shard, int slot) {

@@ -60,10 +60,18 @@ public final class Planner {
         for (String kind : placement.kinds()) {
             List<Shard> ofKind =
                     shards.stream().filter(shard -> shard.kind().equals(kind)).toList();
-            Leaders.balance(ofKind, this::place, node -> node.mayHost(kind) && !isLost(node))
-                    .forEach(shard -> shards.set(shard.id(), shard));
+            Leaders.balance(ofKind, this::place, this::mayLead).forEach(shard -> shards.set(shard.id(), shard));
         }
         return shards;
+    }
+
+    /** An impaired node can hand a shard only to its preferred leader, so that must then be one that is there. */
+    private boolean mayLead(Shard shard, Member node) {
+        return node.mayHost(shard.kind())
+                && !isLost(node)
+                && !health.isImpaired(node.name())
+                && (health.of(node.name()).isAlive()
+                        || shard.seats().stream().noneMatch(seat -> health.isImpaired(seat.node())));
     }
 
     private Leaders.Place place(Shard shard, int slot) {
@@ -115,7 +123,10 @@ public final class Planner {
             return false;
         }
         // The best node is waited for if it is busy: the next best would only have to pass the replica on.
-        Member to = hosts.best(peers, node -> !node.equals(from));
+        Member to = hosts.best(peers, node -> !node.equals(from) && !health.isImpaired(node.name()));
+        if (to == null && reason != Reason.BALANCE) {
+            to = hosts.best(peers, node -> !node.equals(from));
+        }
         if (to == null
                 || (reason == Reason.BALANCE && !hosts.improves(from, to, peers))
                 || (!forced && arriving.of(to.name()) >= MAX_MOVES_TO_NODE)) {

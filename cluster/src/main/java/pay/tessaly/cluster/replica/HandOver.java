@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -20,6 +22,7 @@ final class HandOver {
     private final int shardId;
     private final int slot;
     private long handBackAtMs = Long.MIN_VALUE;
+    private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
 
     HandOver(Lane lane, Departure departure, int shardId, int slot) {
@@ -33,7 +36,23 @@ final class HandOver {
     /** The slot that the leader must now hand over to, or {@link Shard#NO_SLOT}. It asks at each tick. */
     int successor(Consensus group, boolean busy) {
         Placement placement = lane.view().placement();
-        return departure.hasBegun() ? leave(placement, group, busy) : handBack(placement, group, busy);
+        if (departure.hasBegun()) {
+            return leave(placement, group, busy);
+        }
+        return lane.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy);
+    }
+
+    /**
+     * An impaired leader waits for no turn. It hands over only to the directory's choice, so two such nodes never pass a
+     * shard back and forth. With a full disk, the placement that has that choice may never be saved.
+     */
+    private int stepDown(Consensus group) {
+        int preferred =
+                requireNonNull(lane.view().settings().newest()).shard(shardId).preferred();
+        boolean isDue = lane.loop().nowMs() >= soonestHandBackMs;
+        return preferred != slot && isDue && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, preferred)
+                ? preferred
+                : Shard.NO_SLOT;
     }
 
     /** A leader that is leaving takes whichever peer keeps up. */
@@ -64,9 +83,9 @@ final class HandOver {
     }
 
     void postponeHandBack() {
-        long soonestMs = lane.loop().nowMs() + HAND_BACK_MIN_MS;
-        if (handBackAtMs < soonestMs) {
-            handBackAtMs = soonestMs + lane.loop().random().nextLong(HAND_BACK_SPREAD_MS);
+        soonestHandBackMs = lane.loop().nowMs() + HAND_BACK_MIN_MS;
+        if (handBackAtMs < soonestHandBackMs) {
+            handBackAtMs = soonestHandBackMs + lane.loop().random().nextLong(HAND_BACK_SPREAD_MS);
         }
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 
 /** What one node knows of the cluster. All its lanes share it. Leaders are hints: a wrong one only costs a retry. */
@@ -24,6 +25,7 @@ public final class View {
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
+    private final SettingsLease settings = new SettingsLease();
     private volatile @Nullable Known known;
     private volatile List<Integer> reported = List.of();
 
@@ -103,6 +105,16 @@ public final class View {
             return witnessed;
         }
         return slots.isEmpty() ? Shard.NO_SLOT : slots.get(shard);
+    }
+
+    /** Whether the directory last said that the shard has a leader, whatever this node's own replica sees. */
+    public boolean isReportedLed(int shard) {
+        List<Integer> slots = reported;
+        return !slots.isEmpty() && slots.get(shard) != Shard.NO_SLOT;
+    }
+
+    public SettingsLease settings() {
+        return settings;
     }
 
     public NodeHealth health() {

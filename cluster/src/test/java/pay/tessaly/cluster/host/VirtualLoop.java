@@ -13,6 +13,7 @@ public final class VirtualLoop implements Loop {
             new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::number));
     private final RandomGenerator random = new Random(1);
     private long nowMs;
+    private long wallErrorMs;
     private long scheduled;
 
     public void runAll() {
@@ -40,7 +41,11 @@ public final class VirtualLoop implements Loop {
 
     @Override
     public long wallMs() {
-        return nowMs;
+        return nowMs + wallErrorMs;
+    }
+
+    public void setWallErrorMs(long errorMs) {
+        wallErrorMs = errorMs;
     }
 
     @Override

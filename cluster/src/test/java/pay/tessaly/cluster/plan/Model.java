@@ -28,6 +28,8 @@ final class Model implements Health {
 
     final Map<String, Presence> presence = new HashMap<>();
 
+    final Set<String> impaired = new HashSet<>();
+
     /** Their replicas wait for as long as a peer is down. */
     final Set<String> restarted = new HashSet<>();
 
@@ -137,6 +139,11 @@ final class Model implements Health {
     @Override
     public Presence of(String node) {
         return presence.getOrDefault(node, Presence.STEADY);
+    }
+
+    @Override
+    public boolean isImpaired(String node) {
+        return impaired.contains(node);
     }
 
     @Override

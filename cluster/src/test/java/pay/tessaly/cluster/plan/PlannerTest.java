@@ -116,6 +116,37 @@ class PlannerTest {
     }
 
     @Test
+    void anImpairedNodeKeepsItsReplicasAndLeadsNothingUntilItRecovers() {
+        Model model = new Model(nodes(0, 3, 1), 12, 12);
+        model.impaired.add("n1");
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n0", "n2").containsEntry("n0", 6L);
+
+        model.presence.put("n2", Health.Presence.SILENT);
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n0");
+
+        model.presence.clear();
+        model.impaired.clear();
+        model.settle();
+        assertThat(model.leaders("a").values()).hasSize(3).containsOnly(4L);
+        assertThat(model.switches).isZero();
+    }
+
+    @Test
+    void anImpairedNodeGetsReplicasOnlyIfNoOtherCanTakeThem() {
+        Model model = new Model(nodes(0, 3, 1), 12, 12);
+        nodes(3, 4, 1).forEach(model::put);
+        model.impaired.add("n3");
+        model.settle();
+        assertThat(model.switches).isZero();
+
+        model.presence.put("n0", Health.Presence.DEAD);
+        model.settle();
+        assertThat(model.replicas("a")).containsEntry("n3", 12L);
+    }
+
+    @Test
     void aThousandNodesRebuildALostZone() {
         Model model = new Model(nodes(0, 1000, 10), 2048, 48);
         IntStream.range(0, 100).forEach(node -> model.presence.put("n" + node * 10, Health.Presence.DEAD));

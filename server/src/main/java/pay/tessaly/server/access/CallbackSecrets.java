@@ -1,5 +1,7 @@
 package pay.tessaly.server.access;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Fields;
+import pay.tessaly.server.api.Problem;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.json.Json;
@@ -101,7 +104,13 @@ public final class CallbackSecrets {
         String previous = untilMs == wallMs ? NONE : previous(setting(exchange).split(" "), secret, wallMs);
         exchange.configure(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
-            exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
+            Runnable answer = () ->
+                    exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
+            if (untilMs == wallMs) {
+                exchange.onceOldSettingsExpire(answer);
+            } else {
+                answer.run();
+            }
         });
     }
 
@@ -118,6 +127,11 @@ public final class CallbackSecrets {
     }
 
     private static String setting(Exchange exchange) {
-        return exchange.placement().settings().getOrDefault(SETTING, NEVER_ROTATED);
+        if (!exchange.hasCurrentSettings()) {
+            throw Problem.unavailable("this node is out of touch with the cluster, so its webhook secret may be old");
+        }
+        return requireNonNull(exchange.lane().view().settings().newest())
+                .settings()
+                .getOrDefault(SETTING, NEVER_ROTATED);
     }
 }

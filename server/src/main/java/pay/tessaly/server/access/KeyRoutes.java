@@ -67,7 +67,8 @@ public final class KeyRoutes {
         }
         exchange.configure(ApiKey.revocation(find(exchange, name).name()), "yes", () -> {
             LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
-            exchange.json(200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true));
+            exchange.onceOldSettingsExpire(() -> exchange.json(
+                    200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true)));
         });
     }
 

@@ -32,8 +32,9 @@ public final class Keyring {
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return null;
         }
-        if (view.hasPlacement() && view.placement() != loadedFrom) {
-            load(view.placement());
+        Placement newest = view.settings().newest();
+        if (newest != null && newest != loadedFrom) {
+            load(newest);
         }
         return byHash.get(hash(header.substring(SCHEME.length())));
     }

@@ -86,7 +86,12 @@ public final class Api {
     }
 
     private static ApiKey authenticate(Exchange exchange, Keyring keys) {
-        ApiKey key = keys.find(exchange.request().headers().get("authorization"));
+        String header = exchange.request().headers().get("authorization");
+        boolean isCurrent = exchange.hasCurrentSettings();
+        ApiKey key = keys.find(header);
+        if (!isCurrent && header != null && !ApiKey.ROOT.equals(key)) {
+            throw Problem.unavailable("this node is out of touch with the cluster, so only TPAY_ADMIN_KEY works here");
+        }
         if (key == null) {
             throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
         }

@@ -8,6 +8,7 @@ import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.DirectoryQuery;
 import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -117,6 +118,15 @@ public final class ClusterRoutes {
                         .orElse(ReplicaStatus.State.LOADING));
     }
 
+    private static void show(HealthReport health, JsonGenerator json) {
+        Json.objects(
+                json.writeBooleanProperty("impaired", health.impaired()),
+                "failing_checks",
+                health.failures(),
+                failure -> json.writeStringProperty("check", failure.check())
+                        .writeStringProperty("detail", failure.detail()));
+    }
+
     private static void show(ClusterStatus status, JsonGenerator json) {
         Placement placement = status.placement();
         int[] leaders = status.leaders();
@@ -126,13 +136,15 @@ public final class ClusterRoutes {
                 json,
                 "nodes",
                 placement.members(),
-                member -> json.writeStringProperty("name", member.name())
-                        .writeStringProperty("address", member.address())
-                        .writeStringProperty("zone", member.zone())
-                        .writePOJOProperty("roles", member.roles())
-                        .writeNumberProperty("cores", member.cores())
-                        .writeStringProperty("state", Json.name(member.state()))
-                        .writeBooleanProperty("alive", status.alive().containsKey(member.name())));
+                member -> show(
+                        status.health().getOrDefault(member.name(), HealthReport.HEALTHY),
+                        json.writeStringProperty("name", member.name())
+                                .writeStringProperty("address", member.address())
+                                .writeStringProperty("zone", member.zone())
+                                .writePOJOProperty("roles", member.roles())
+                                .writeNumberProperty("cores", member.cores())
+                                .writeStringProperty("state", Json.name(member.state()))
+                                .writeBooleanProperty("alive", status.alive().containsKey(member.name()))));
         Json.objects(json, "shards", placement.shards(), shard -> {
             List<String> nodes = shard.seats().stream().map(Shard.Seat::node).toList();
             json.writeNumberProperty("id", shard.id())

@@ -14,6 +14,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
@@ -173,6 +174,16 @@ public final class Exchange {
                         Shard.DIRECTORY_ID,
                         new DirectoryCommand.Configure(lane.loop().random().nextLong(), name, value),
                         answer -> run(() -> awaitPlacement(body(answer).number(), MAX_SETTING_POLLS, then)));
+    }
+
+    /** False while a key or a secret may have been withdrawn without this node knowing. */
+    public boolean hasCurrentSettings() {
+        return lane.view().settings().isValid(startedMs) || !lane.view().hasPlacement();
+    }
+
+    /** Goes on when a change that has just committed holds at every node, even at one that hasn't heard of it. */
+    public void onceOldSettingsExpire(Runnable then) {
+        lane.loop().schedule(SettingsLease.EXPIRED_EVERYWHERE_MS, () -> run(then));
     }
 
     private void awaitPlacement(long version, int pollsLeft, Runnable then) {

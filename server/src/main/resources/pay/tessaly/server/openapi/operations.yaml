@@ -166,7 +166,7 @@ schemas:
   MemberState: {type: string, enum: [active, draining, removed]}
   Member:
     type: object
-    required: [name, address, zone, roles, cores, state, alive]
+    required: [name, address, zone, roles, cores, state, alive, impaired, failing_checks]
     properties:
       name: {$ref: Id}
       address: {type: string}
@@ -175,6 +175,14 @@ schemas:
       cores: {type: integer}
       state: {$ref: MemberState}
       alive: {type: boolean}
+      impaired: {type: boolean, description: 'It fails a check that most nodes pass, or lately did. It leads no shard, and fails /readyz.'}
+      failing_checks: {type: array, items: {$ref: FailingCheck}}
+  FailingCheck:
+    type: object
+    required: [check, detail]
+    properties:
+      check: {type: string, examples: [disk, clock, gateway_key]}
+      detail: {type: string}
   Shard:
     type: object
     required: [id, kind, replicas, preferred_leader, replica_states]

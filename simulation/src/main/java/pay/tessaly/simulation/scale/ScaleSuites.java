@@ -3,6 +3,7 @@ package pay.tessaly.simulation.scale;
 import static pay.tessaly.simulation.Suites.payments;
 import static pay.tessaly.simulation.Suites.standard;
 
+import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.Suite;
 import pay.tessaly.simulation.Suites.Listed;
@@ -40,6 +41,11 @@ public final class ScaleSuites {
                                 Outages::ledgerShape,
                                 world -> payments(world, 200, Outages.ofLedger(world))),
                         3),
+                new Listed(new Suite("decisions", Decisions::shape, world -> List.of(new Decisions(world))), 40),
+                new Listed(
+                        new Suite(
+                                "node-health", UnfitNodes::shape, world -> payments(world, 500, new UnfitNodes(world))),
+                        20),
                 new Listed(Large.suite(10), 1),
                 new Listed(Large.suite(100), 0),
                 new Listed(Large.suite(1000), 0));

@@ -16,8 +16,6 @@ public final class Client {
     static final String ADMIN_KEY = "admin-key";
 
     private static final JsonMapper JSON = new JsonMapper();
-    private static final Headers HEADERS =
-            Headers.of("authorization", "Bearer " + ADMIN_KEY, "content-type", "application/json");
 
     /** Room for {@code ?wait=} of a few seconds. */
     private static final long TIMEOUT_MS = 10_000;
@@ -37,7 +35,13 @@ public final class Client {
     }
 
     public void call(Machine machine, String method, String target, String json, Consumer<Reply> then) {
-        Request request = new Request(method, target, HEADERS, json.getBytes(UTF_8));
+        callWithKey(ADMIN_KEY, machine, method, target, json, then);
+    }
+
+    public void callWithKey(
+            String key, Machine machine, String method, String target, String json, Consumer<Reply> then) {
+        Headers headers = Headers.of("authorization", "Bearer " + key, "content-type", "application/json");
+        Request request = new Request(method, target, headers, json.getBytes(UTF_8));
         long sentUs = time.nowUs();
         time.trace(() -> "a client calls " + machine + ": " + describe(request));
         world.exchange(machine::handle, request, TIMEOUT_MS, response -> {

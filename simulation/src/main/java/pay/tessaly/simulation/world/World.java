@@ -16,6 +16,8 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.View;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -109,8 +111,14 @@ public final class World {
 
     public boolean isReady() {
         return machines().stream()
-                .allMatch(machine ->
-                        machine.isUp() && machine.node().whyNotReady().isEmpty());
+                .allMatch(machine -> machine.isUp()
+                        && machine.node().whyNotReady().isEmpty()
+                        && knowsEveryLeader(machine.node().view()));
+    }
+
+    private static boolean knowsEveryLeader(View view) {
+        return view.placement().shards().stream()
+                .allMatch(shard -> shard.id() == Shard.DIRECTORY_ID || view.liveLeader(shard.id()) != Shard.NO_SLOT);
     }
 
     /** The newest that a running node follows, if any does. */

@@ -1,0 +1,45 @@
+package pay.tessaly.cluster.placement;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest settings that a node has heard of, and how long it may rely on them to let a caller in. A node that
+ * was cut off, frozen or stopped can't know what was withdrawn meanwhile, so its lease runs out and it must catch up
+ * first. One loop changes it, and any may read it.
+ */
+public final class SettingsLease {
+    /** Counted from when the node asked, so a late answer gives no more. It assumes that clocks run at about one speed. */
+    public static final long DURATION_MS = 3000;
+
+    /** This long after a change has committed, no node relies on the settings from before. The rest is for gossip. */
+    public static final long EXPIRED_EVERYWHERE_MS = DURATION_MS + 500;
+
+    private volatile @Nullable Placement newest;
+    private volatile long validUntilMs = Long.MIN_VALUE;
+    private volatile long inTouchUntilMs = Long.MIN_VALUE;
+
+    /** It may not be saved yet, so that a full disk can't keep a key alive. Null before the node has joined. */
+    public @Nullable Placement newest() {
+        return newest;
+    }
+
+    public void learn(Placement placement) {
+        newest = placement;
+    }
+
+    /** The cluster had nothing newer than {@link #newest} at some time after {@code askedMs}. */
+    public void renew(long askedMs, long nowMs) {
+        validUntilMs = Math.max(validUntilMs, askedMs + DURATION_MS);
+        inTouchUntilMs = nowMs + DURATION_MS;
+    }
+
+    /** Ask this before {@link #newest}, or the settings might be older than the lease. */
+    public boolean isValid(long nowMs) {
+        return nowMs < validUntilMs;
+    }
+
+    /** Whether renewals arrive at all, however slowly. */
+    public boolean isInTouch(long nowMs) {
+        return nowMs < inTouchUntilMs;
+    }
+}
