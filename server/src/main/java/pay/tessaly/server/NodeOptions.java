@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
 final class NodeOptions {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})([smhd])");
 
+    private static final int MIN_ADMIN_KEY_CHARS = 16;
+
     /** More loops than this only make smaller batches. */
     private static final int MAX_DEFAULT_LOOPS = 8;
 
@@ -147,7 +149,7 @@ final class NodeOptions {
                         NodeConfig.LOG_SEGMENT_BYTES,
                         GatewayTerms.of(gateways, keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),
-                secret("TPAY_ADMIN_KEY"),
+                adminKey(),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
                 keyTtlMs(),
@@ -190,6 +192,15 @@ final class NodeOptions {
                 ttlMs >= GatewayDesk.MIN_KEY_TTL_MS,
                 "--gateway-key-ttl must be at least 40s, since a request can be held up for 30");
         return ttlMs;
+    }
+
+    private static String adminKey() {
+        String key = secret("TPAY_ADMIN_KEY");
+        require(
+                key.strip().length() >= MIN_ADMIN_KEY_CHARS,
+                "TPAY_ADMIN_KEY must have at least " + MIN_ADMIN_KEY_CHARS
+                        + " characters; make one with `openssl rand -hex 24`");
+        return key;
     }
 
     static String secret(String variable) {
