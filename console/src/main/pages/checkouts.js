@@ -19,6 +19,9 @@ import {
 
 /** @type {Record<string, string>} */
 export const CAUSES = {
+  needs_operator: "Needs an operator to settle it",
+  gateway_search_behind: "The gateway's search is behind",
+  gateway_mismatch: "The gateway showed another operation",
   gateway_not_answering: "The gateway isn't answering",
   gateway_error: "The gateway answered with an error",
   gateway_rate_limit: "Queued at the gateway's rate limit",

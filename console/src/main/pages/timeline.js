@@ -27,6 +27,7 @@ const RESULTS = {
   no_answer: "got no definite answer",
   rejected: "was rejected by the gateway",
   error: "got an error",
+  mismatch: "showed another operation",
   throttled: "was throttled",
   pending: "found it pending",
   not_found: "found no such operation",
