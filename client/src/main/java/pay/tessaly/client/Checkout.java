@@ -1,9 +1,13 @@
 package pay.tessaly.client;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** @param reason why it is being undone, once that is decided */
+/**
+ * @param reason why it is being undone, once that is decided
+ * @param holdExpiresAt when a manual checkout is voided unless it has been captured
+ */
 public record Checkout(
         String id,
         Status status,
@@ -11,7 +15,8 @@ public record Checkout(
         @Nullable String reason,
         String shopper,
         String currency,
-        List<Leg> legs) {
+        List<Leg> legs,
+        @Nullable Instant holdExpiresAt) {
     public enum Status {
         PENDING,
         AUTHORIZED,

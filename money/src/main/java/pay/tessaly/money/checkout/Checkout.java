@@ -238,6 +238,17 @@ public final class Checkout implements Saga {
         return phase.isUndecided() ? deadlineMs : Long.MAX_VALUE;
     }
 
+    /** Whether it is a manual checkout whose hold ends at {@link #dueMs} unless its client calls. */
+    public boolean awaitsCaptureRequest() {
+        return order.manualCapture() && !captureAsked && phase.isUndecided();
+    }
+
+    /** Every other phase has a call or an entry under way. */
+    @Override
+    public boolean isIdle() {
+        return phase == Phase.HELD;
+    }
+
     @Override
     public boolean mayBePacked() {
         return unposted == 0 && (phase != Phase.CAPTURING || changedAtMs - createdAtMs > QUICK_GATEWAY_MS);

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -18,6 +19,8 @@ public sealed interface CheckoutCommand extends Command {
     int CAPTURED = 5;
     int TRY_REFUND = 6;
     int UNDO = 7;
+    int WAKE_DUE = 20;
+    int PARK = 21;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -127,6 +130,32 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** Brings parked holds whose time is up into memory, looking at this many deadlines at most. */
+    record WakeDue(int limit) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(WAKE_DUE).number(limit);
+        }
+    }
+
+    /** Parks holds that were placed before the shard's upgrade. Later ones park themselves. */
+    record Park(List<String> ids) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(PARK).list(ids, (id, to) -> to.text(id));
+        }
+    }
+
     /** A ledger shard has posted this shard's outbox up to and including entry number {@code upTo}. */
     record Posted(int ledgerShard, long upTo) implements CheckoutCommand {
         @Override
@@ -145,6 +174,8 @@ public sealed interface CheckoutCommand extends Command {
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case POSTED -> new Posted(in.count(), in.number());
+            case WAKE_DUE -> new WakeDue(in.count());
+            case PARK -> new Park(in.list(Decoder::text));
             case CAPTURED -> Captured.read(in);
             default -> throw MalformedException.unknown("checkout command", tag);
         };

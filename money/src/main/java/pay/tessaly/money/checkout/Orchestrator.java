@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.money.saga.ParkedSagas;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -56,6 +57,14 @@ public final class Orchestrator implements Book {
                 change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
+            case CheckoutCommand.WakeDue(int limit) -> {
+                checkouts.wakeDue(nowMs, limit, effects);
+                yield Verdict.OK;
+            }
+            case CheckoutCommand.Park(List<String> ids) -> {
+                ids.forEach(checkouts::parkIfIdle);
+                yield Verdict.OK;
+            }
             case CheckoutCommand.AskRefund asked -> refund(asked, true, context);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refund(asked, false, context);
         };
@@ -118,7 +127,7 @@ public final class Orchestrator implements Book {
             posted(requireNonNull(checkouts.findOpen(entry.checkout())), context);
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
-            if (refund.posted()) {
+            if (refund.posted(context.nowMs(), level)) {
                 refunds.changed(refund, context.effects());
             }
         }
@@ -169,8 +178,17 @@ public final class Orchestrator implements Book {
         return refund;
     }
 
+    /** Of those in memory, as {@link #undecidedCheckouts} and {@link #openCheckoutCount} are. */
     public List<String> overdueCheckouts(long nowMs) {
         return checkouts.due(nowMs);
+    }
+
+    public List<String> undecidedCheckouts() {
+        return checkouts.due(Long.MAX_VALUE - 1);
+    }
+
+    public ParkedSagas parkedHolds() {
+        return checkouts.parked();
     }
 
     /** The checkouts that wait only for the ledger. */
@@ -226,6 +244,9 @@ public final class Orchestrator implements Book {
     @Override
     public void upgrade(FeatureLevel next) {
         level = next;
+        if (next.atLeast(FeatureLevel.V0_3)) {
+            checkouts.startParking();
+        }
     }
 
     @Override

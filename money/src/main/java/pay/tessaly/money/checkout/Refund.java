@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.money.saga.FinishTime;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -43,6 +44,7 @@ public final class Refund implements Saga {
     private Phase phase = Phase.PENDING;
     private Step step = new Step();
     private int unposted;
+    private long finishedAtMs = FinishTime.UNKNOWN;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
         this.key = key;
@@ -97,10 +99,11 @@ public final class Refund implements Saga {
     }
 
     /** The ledger has acknowledged one of this refund's entries. Returns whether that ends the refund. */
-    boolean posted() {
+    boolean posted(long nowMs, FeatureLevel level) {
         unposted--;
         if (unposted == 0 && !step.isOpen()) {
             phase = step.hasSucceeded() ? Phase.SUCCEEDED : Phase.DECLINED;
+            finishedAtMs = level.atLeast(FeatureLevel.V0_3) ? Math.max(createdAtMs, nowMs) : FinishTime.UNKNOWN;
         }
         return isFinal();
     }
@@ -148,6 +151,11 @@ public final class Refund implements Saga {
         return createdAtMs;
     }
 
+    /** It may be {@link FinishTime#UNKNOWN}. */
+    public long finishedAtMs() {
+        return step.isUnused() ? createdAtMs : finishedAtMs;
+    }
+
     public Step step() {
         return step;
     }
@@ -155,11 +163,12 @@ public final class Refund implements Saga {
     @Override
     public void write(Encoder out) {
         split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
-        step.write(out.choice(phase).number(unposted));
+        step.write(FinishTime.write(finishedAtMs, out).choice(phase).number(unposted));
     }
 
     public static Refund read(String key, Decoder in) {
         Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
+        refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);
         refund.unposted = in.count();
         refund.step = Step.read(in);

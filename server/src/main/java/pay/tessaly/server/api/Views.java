@@ -1,5 +1,6 @@
 package pay.tessaly.server.api;
 
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
@@ -47,6 +48,9 @@ public final class Views {
             json.writeStringProperty("status", legStatus(checkout, i)).writeEndObject();
         }
         json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
+        if (checkout.awaitsCaptureRequest()) {
+            json.writeStringProperty("hold_expires_at", Json.time(checkout.dueMs()));
+        }
         if (checkout.isFinal()) {
             json.writeStringProperty("finished_at", Json.time(checkout.changedAtMs()));
         }
@@ -55,7 +59,8 @@ public final class Views {
     private static String legStatus(Checkout checkout, int leg) {
         Step capture = checkout.steps().capture(leg);
         if (capture.hasSucceeded()) {
-            return checkout.steps().reversal(leg).hasSucceeded() ? "reversed" : "captured";
+            Step reversal = checkout.steps().reversal(leg);
+            return reversal.hasSucceeded() || reversal.isWaived() ? "reversed" : "captured";
         }
         if (capture.isDeclined()) {
             return "declined";
@@ -69,6 +74,7 @@ public final class Views {
         json.writeStringProperty("checkout", Saga.ownerOf(refund.key())).writeStringProperty("seller", refund.seller());
         split(refund.split(), json.writeStringProperty("currency", refund.currency()));
         json.writeStringProperty("created_at", Json.time(refund.createdAtMs()));
+        finishedAt(refund.finishedAtMs(), json);
     }
 
     public static void payout(Payout payout, JsonGenerator json) {
@@ -78,6 +84,15 @@ public final class Views {
                 .writeStringProperty("currency", payout.currency());
         json.writeNumberProperty("amount", payout.amount())
                 .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
+        if (payout.returnedAmount() > 0) {
+            json.writeNumberProperty("returned_amount", payout.returnedAmount());
+        }
+    }
+
+    private static void finishedAt(long atMs, JsonGenerator json) {
+        if (atMs != FinishTime.UNKNOWN) {
+            json.writeStringProperty("finished_at", Json.time(atMs));
+        }
     }
 
     /** A failed phase is shown as the reason. */

@@ -95,6 +95,10 @@ schemas:
       capture: {$ref: Capture}
       legs: {type: array, items: {$ref: Leg}}
       created_at: {$ref: Time}
+      hold_expires_at:
+        type: string
+        format: date-time
+        description: While a manual checkout waits for its capture, when it is voided instead. `timeout_s` starts at the capture.
       finished_at: {$ref: Time}
   Leg:
     type: object
@@ -126,6 +130,7 @@ schemas:
       fee: {$ref: Part}
       tax: {$ref: Part}
       created_at: {$ref: Time}
+      finished_at: {$ref: Time}
   Payout:
     type: object
     required: [id, status, version, seller, currency, amount, created_at]
@@ -138,6 +143,8 @@ schemas:
       currency: {$ref: Currency}
       amount: {$ref: Amount}
       created_at: {$ref: Time}
+      finished_at: {$ref: Time}
+      returned_amount: {$ref: Amount}
   PayoutPage:
     type: object
     required: [payouts, more]
