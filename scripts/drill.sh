@@ -11,11 +11,14 @@ Drills:
   two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
+  holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
+  expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
   PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
+: "${HOLDS:=1000000}" "${FILL_RATE:=30000}"
 : "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}"
 source "$(dirname "$(readlink -f "$0")")/rig.sh"
 mapfile -t all < <(seq "$NODES")
@@ -171,6 +174,55 @@ drill_zone() {
   start_nodes "${lost[@]}"
   note "they start"
 }
+
+drill_holds() {
+  found_cluster 3
+  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
+  at "$WARM_S"
+  note_cpu $((HOLD_S - 2)) 1 2 3
+  echo "with no holds"
+  report || true
+  local placed lot=$((HOLDS < 5000000 ? HOLDS : 5000000))
+  for ((placed = 0; placed < HOLDS; placed += lot)); do
+    show_memory
+    place_holds "$lot" || true
+    jq -e .audit_clean "$folder/fill.json" >/dev/null || { cat "$folder/fill.log" && exit 1; }
+  done
+  show_memory
+  start_sale $((WARM_S + 2 * HOLD_S)) $((WARM_S + HOLD_S + 8)) 1 2 3
+  at "$WARM_S"
+  note_cpu $((HOLD_S - 2)) 1 2 3
+  strike 1 "killed" stop_nodes KILL 3
+  start_node 3
+  await "n3 is ready" is_ready 3
+  note "ready"
+}
+
+drill_expiry() {
+  local shim
+  shim=$(find /usr/lib -name libfaketimeMT.so.1 -print -quit)
+  [[ -n $shim ]] || { echo "this drill needs the package libfaketime" && exit 2; }
+  node_env=("LD_PRELOAD=$shim" FAKETIME=-8d FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1)
+  found_cluster 3
+  # The audit can't pass while the nodes' clocks are wrong.
+  place_holds "$HOLDS" || true
+  show_memory
+  stop_nodes KILL 1 2 3
+  node_env=()
+  start_nodes 1 2 3
+  for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
+  start_sale $((WARM_S + 2 * HOLD_S)) 0 1 2 3
+  until (($(gauge parked_holds) == 0 || $(second) > duration_s)); do
+    note "$(gauge parked_holds) parked"
+    sleep 10
+  done
+  await "the last holds are woken" has_no_holds
+  note "none is parked"
+  sleep 5
+  note "$(curl -s -H "authorization: Bearer $TPAY_GATEWAY_KEY" "$gateway/sim/stats" | jq '.answers.void["200"]') voids"
+}
+
+has_no_holds() { (($(gauge parked_holds) == 0)); }
 
 require_load() {
   (($(second) <= duration_s)) || { note "the sale had ended, so raise HOLD_S" && late=1; }

@@ -6,6 +6,7 @@ tpay=${TPAY:-$scripts/../tpay}
 folder=$(mktemp -d)
 : >"$folder/events.txt"
 declare -A pids node_flags
+node_env=()
 secret() { head -c 24 /dev/urandom | base64; }
 TPAY_ADMIN_KEY=$(secret) TPAY_CLUSTER_SECRET=$(secret) TPAY_GATEWAY_KEY=$(secret) TPAY_WEBHOOK_SECRET=whsec_$(secret)
 export TPAY_ADMIN_KEY TPAY_CLUSTER_SECRET TPAY_GATEWAY_KEY TPAY_WEBHOOK_SECRET
@@ -32,7 +33,7 @@ start_node() {
   local node=$1 cpu
   cpu=$((FIRST_CPU + (node - 1) * CORES % NODE_CPUS))
   # shellcheck disable=SC2086
-  TPAY_JAVA_OPTS=${NODE_JAVA_OPTS:-} taskset -c "$cpu-$((cpu + CORES - 1))" "$tpay" node --name "n$node" \
+  TPAY_JAVA_OPTS=${NODE_JAVA_OPTS:-} taskset -c "$cpu-$((cpu + CORES - 1))" env "${node_env[@]}" "$tpay" node --name "n$node" \
     --data "$folder/n$node" --gateway "$gateway" --http "127.0.0.1:$((PORT + node))" \
     --listen "127.0.0.1:$(listen_port "$node")" --advertise "127.0.0.1:$(advertised_port "$node")" \
     --join "127.0.0.1:$(advertised_port 1),127.0.0.1:$(advertised_port 2)" ${node_flags[$node]:-} \
@@ -87,6 +88,8 @@ at() { while (($(second) < $1)); do sleep 0.1; done; }
 # start_sale SECONDS HEAL_AT_S NODE...: sale.json, at its full rate from RAMP_S on, in windows of WINDOW_S.
 start_sale() {
   duration_s=$1
+  : >"$folder/events.txt"
+  rm -f "$folder/load.log" "$folder/report.json"
   jq --argjson seconds "$1" --argjson heal "$2" --argjson ramp "$RAMP_S" --argjson from "$WARM_S" \
     --argjson window "$WINDOW_S" '.duration_s = $seconds | .pass.heal_at_s = $heal
     | .arrival = [{at_s: 0, rate: 0.05}, {at_s: $ramp, rate: 1}, {at_s: $seconds, rate: 1}]
@@ -101,6 +104,29 @@ start_sale() {
     sleep 0.05
   done
   origin_ms=$(($(now_ms) - 1000))
+}
+
+# place_holds COUNT: about this many manual checkouts of sale.json's carts, which are audited and left open.
+place_holds() {
+  jq --argjson seconds $(($1 / FILL_RATE + 6)) '.duration_s = $seconds | .pass = {}
+    | .arrival = [{at_s: 0, rate: 0}, {at_s: 10, rate: 1}] | .gateway = [{at_s: 0, latency_ms: {p50: 20, p99: 100}}]
+    | .client = {manual_capture: {share: 1, left_open: 1}}' "$scripts/../workloads/sale.json" >"$folder/holds.json"
+  taskset -c "$TOOL_CPUS" "$tpay" load "$folder/holds.json" --base "$FILL_RATE" --gateway "$gateway" --url "$(urls 1 2 3)" \
+    --json "$folder/fill.json" >"$folder/fill.log" 2>&1
+}
+
+# gauge NAME: its sum over three nodes.
+gauge() {
+  for node in 1 2 3; do curl -s -m 5 -H "authorization: Bearer $TPAY_ADMIN_KEY" "$(url "$node")/metrics"; done |
+    awk -v name="tpay_$1" '$1 == name { sum += $2 } END { printf "%d", sum }'
+}
+
+show_memory() {
+  local jcmd
+  jcmd=$(dirname "$(readlink "/proc/${pids[1]}/exe")")/jcmd
+  echo "$(gauge parked_holds) holds; n1 has" \
+    "$("$jcmd" "${pids[1]}" GC.class_histogram | awk '$1 == "Total" { printf "%d", $3 / 2^20 }') MiB of live heap," \
+    "$(($(ps -o rss= -p "${pids[1]}") / 1024)) MiB resident and $(du -sm "$folder/n1" | cut -f 1) MiB on disk"
 }
 
 # probe SECONDS NODE...: notes the longest that any write through these nodes took to be accepted.
@@ -164,6 +190,6 @@ report() {
     "\(.completed_per_s | whole) completed/s; ms: submit p99 \(.submit_p99_ms | whole), added p50/p99 \(.overhead_p50_ms | whole)/\(.overhead_p99_ms | whole), generator lag \(.generator_lag_p99_ms | whole); last final \(.heal_to_last_final_s | whole) s after heal",
     "\(.verdict), audit \(if .audit_clean then "clean" else .broken_promises | map_values([.count, .examples[0][:120]]) end) \(.partial_because | map(.[:50]) | join("; "))"' \
     "$folder/report.json"
-  # A probe's declined checkouts aren't the load's own, which makes its verdict PARTIAL.
-  ((status == 0)) || { ((status == 2)) && grep -q "slowest write" "$folder/events.txt"; }
+  # A probe's declined checkouts and the voids of old holds aren't the load's own, which makes its verdict PARTIAL.
+  ((status == 0)) || { ((status == 2)) && grep -qE "slowest write|voids" "$folder/events.txt"; }
 }

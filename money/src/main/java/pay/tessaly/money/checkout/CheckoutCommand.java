@@ -1,9 +1,9 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;

@@ -1,6 +1,5 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.money.saga.ParkedSagas;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -18,6 +17,7 @@ import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Sagas;

@@ -1,6 +1,5 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.money.saga.FinishTime;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -9,6 +8,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;

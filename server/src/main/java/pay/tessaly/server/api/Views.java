@@ -1,6 +1,5 @@
 package pay.tessaly.server.api;
 
-import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
@@ -9,6 +8,7 @@ import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.Payout;
 import pay.tessaly.money.ledger.PostedEntry;
 import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.server.json.Json;
