@@ -3,6 +3,7 @@ package pay.tessaly.cli.finance;
 import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,11 +37,18 @@ public final class BreaksCommand extends RemoteCommand {
                             required = true,
                             paramLabel = "TEXT",
                             description = "The reason, which is kept with the break.")
-                    String note)
+                    String note,
+            @Option(
+                            names = "--direction",
+                            paramLabel = "WAY",
+                            description =
+                                    "For an unknown row: whether its money came in to the gateway, went out, or none moved.")
+                    @Nullable
+                    String direction)
             throws InterruptedException {
         output.object(remote().call(
                         "POST",
                         path("/v1/reconciliation/breaks/{}/resolve", id),
-                        fields("resolution", resolution, "note", note)));
+                        fields("resolution", resolution, "note", note, "direction", direction)));
     }
 }

@@ -4,7 +4,10 @@ import java.util.concurrent.Callable;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 
-@Command(name = "late-facts", description = "List the chargebacks and returned payouts.")
+@Command(
+        name = "late-facts",
+        description =
+                "List what the gateway did by itself: chargebacks, returns, late failures, fees and bank transfers.")
 public final class LateFactsCommand extends RemoteCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {

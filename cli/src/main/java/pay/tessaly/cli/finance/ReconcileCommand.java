@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.cli.settlement.Amounts;
 import pay.tessaly.cli.settlement.FileCheck;
 import pay.tessaly.cli.settlement.SettlementFile;
 import picocli.CommandLine;
@@ -57,10 +58,29 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     private Instant before = Instant.MAX;
 
     @Option(
+            names = "--amounts",
+            paramLabel = "UNIT",
+            converter = Unit.class,
+            description =
+                    "For a file whose amounts have decimals: major if 25.00 is 25 dollars, minor if it is 25 cents.")
+    private Amounts amounts = Amounts.UNSTATED;
+
+    @Option(
             names = "--wait",
             paramLabel = "SECONDS",
             description = "How long to wait for reconciliation to reach the present. Default: ${DEFAULT-VALUE}.")
     private int waitSeconds = 60;
+
+    static final class Unit implements CommandLine.ITypeConverter<Amounts> {
+        @Override
+        public Amounts convert(String text) {
+            return switch (text) {
+                case "major" -> Amounts.MAJOR;
+                case "minor" -> Amounts.MINOR;
+                default -> throw new CommandLine.TypeConversionException("write major or minor");
+            };
+        }
+    }
 
     static final class Time implements CommandLine.ITypeConverter<Instant> {
         @Override
@@ -79,7 +99,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     public Integer call() throws InterruptedException, IOException {
         FileCheck check = new FileCheck();
         if (file != null) {
-            SettlementFile.read(file, check::addRow);
+            SettlementFile.read(file, amounts, check::addRow);
         }
         ObjectNode report = awaitPresent();
         report.set(
@@ -98,7 +118,10 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             output.object(report.put("reconciled", clean));
         } else {
             print(report);
-            OUT.println(clean ? "Reconciled." : "NOT reconciled.");
+            String overdrawn = GatewayPositions.overdrawn(report.path("feeds"));
+            OUT.println((clean ? "Reconciled" : "NOT reconciled")
+                    + (overdrawn.isEmpty() ? "" : (clean ? ", but " : ", and ") + overdrawn)
+                    + '.');
         }
         return clean ? 0 : 1;
     }
@@ -109,7 +132,8 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         while (true) {
             long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
             ObjectNode status = remote().get("/v1/reconciliation").asObject();
-            boolean current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs;
+            boolean current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs
+                    && GatewayPositions.areCurrent(status.path("feeds"));
             if (current || elapsedMs >= waitSeconds * 1000L) {
                 return status.put("current", current);
             }
@@ -136,6 +160,16 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                         JOURNAL_PAGE_ENTRIES,
                         "entries",
                         entry -> check.addEntry(entry, Instant.MAX, Instant.MAX));
+        remote().pages(
+                        "/v1/late-facts",
+                        fields(),
+                        page -> page.json().path("late_facts").forEach(check::addLateFact));
+        if (check.needsBreaks()) {
+            remote().pages(
+                            "/v1/reconciliation/breaks",
+                            fields("status", "all"),
+                            page -> page.json().path("breaks").forEach(check::addBreak));
+        }
         return JsonMapper.shared()
                 .valueToTree(fields(
                         "currencies",
@@ -153,6 +187,11 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     private void print(JsonNode report) {
         if (!report.path("currencies").isEmpty()) {
             output.list(report.path("currencies"));
+        }
+        JsonNode positions = GatewayPositions.table(report.path("feeds"));
+        if (report.path("feeds").size() > 1 && !positions.isEmpty()) {
+            OUT.println();
+            output.list(positions);
         }
         OUT.printf(
                 "The totals %s. Operations matched: %s. In flight: %s. Open breaks: %s.%n",
@@ -181,7 +220,15 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                     "Differences with the file: %d. Its operations in flight: %s.%n",
                     compared.path("differences").size(), compared.path("in_flight"));
             if (!compared.path("differences").isEmpty()) {
-                output.list(compared.path("differences"), "cause", "operation", "line", "file", "ledger");
+                output.list(
+                        compared.path("differences"),
+                        "cause",
+                        "operation",
+                        "line",
+                        "file_type",
+                        "file",
+                        "ledger_type",
+                        "ledger");
             }
         }
     }

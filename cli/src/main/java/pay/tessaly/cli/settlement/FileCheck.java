@@ -1,5 +1,6 @@
 package pay.tessaly.cli.settlement;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,9 +19,28 @@ public final class FileCheck {
     private static final String CLEARING = "gateway:clearing";
     private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]+):[0-9]+");
 
+    /** The entries of the cluster's own operations, and the type that each has at the gateway. */
+    private static final Map<String, String> TYPES_BY_KIND = Map.of(
+            "sale",
+            "capture",
+            "capture_held",
+            "capture",
+            "capture_reversed",
+            "refund",
+            "refund_paid",
+            "refund",
+            "payout_paid",
+            "payout");
+
     /** @param line the operation's last line in the file */
     public record Difference(
-            String cause, String operation, @Nullable Long line, List<Money> file, List<Money> ledger) {}
+            String cause,
+            String operation,
+            @Nullable Long line,
+            @JsonProperty("file_type") String fileType,
+            List<Money> file,
+            @JsonProperty("ledger_type") String ledgerType,
+            List<Money> ledger) {}
 
     /** Negative if it leaves the gateway. */
     public record Money(String currency, long amount) {}
@@ -34,6 +54,14 @@ public final class FileCheck {
         int rows;
         long line;
         String reference = "";
+        String fileType = "";
+        String ledgerType = "";
+
+        boolean isRetyped() {
+            return rows > 0
+                    && !fileType.equals(ledgerType)
+                    && (!inLedger.isEmpty() || !SettlementFile.isKnown(fileType));
+        }
     }
 
     private final Map<String, Sides> byOperation = new LinkedHashMap<>();
@@ -45,6 +73,7 @@ public final class FileCheck {
         sides.rows++;
         sides.line = row.line();
         sides.reference = row.reference();
+        sides.fileType = row.type();
     }
 
     /**
@@ -60,11 +89,45 @@ public final class FileCheck {
         boolean due = !posted.isBefore(from) && posted.isBefore(before) && !entry.has("break");
         for (JsonNode posting : entry.path("postings")) {
             if (posting.path("account").asString().equals(CLEARING) && (due || byOperation.containsKey(operation))) {
+                Sides sides = byOperation.computeIfAbsent(operation, _ -> new Sides());
+                sides.ledgerType = TYPES_BY_KIND.getOrDefault(entry.path("kind").asString(), sides.ledgerType);
                 add(
-                        byOperation.computeIfAbsent(operation, _ -> new Sides()).inLedger,
+                        sides.inLedger,
                         entry.path("currency").asString(),
                         posting.path("debit").asLong() - posting.path("credit").asLong());
             }
+        }
+    }
+
+    /** Call it after the journal is read. An operation that failed late keeps its row, so its failure is left out. */
+    public void addLateFact(JsonNode fact) {
+        Sides sides = byOperation.get(fact.path("gateway_operation").asString());
+        String type = fact.path("type").asString();
+        if (sides != null && type.endsWith("_failure")) {
+            long amount = fact.path("amount").asLong();
+            add(sides.inLedger, fact.path("currency").asString(), type.equals("capture_failure") ? amount : -amount);
+        } else if (sides != null) {
+            sides.ledgerType = type;
+        }
+    }
+
+    /** Whether some row's type isn't accounted for. A break's entries don't show the type of its row. */
+    public boolean needsBreaks() {
+        return byOperation.values().stream().anyMatch(Sides::isRetyped);
+    }
+
+    public void addBreak(JsonNode found) {
+        Sides sides = byOperation.get(found.path("gateway_operation").asString());
+        if (sides == null || !sides.isRetyped() || !found.has("gateway")) {
+            return;
+        }
+        String direction = found.path("direction").asString("");
+        if (!direction.isEmpty() && !SettlementFile.isKnown(sides.fileType)) {
+            sides.inFile.replaceAll((_, written) -> direction.equals("in") ? Math.abs(written) : -Math.abs(written));
+            sides.inFile.values().removeIf(_ -> direction.equals("none"));
+            sides.ledgerType = sides.fileType;
+        } else if (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type")) {
+            sides.ledgerType = found.path("type").asString();
         }
     }
 
@@ -120,12 +183,14 @@ public final class FileCheck {
     public List<Difference> differences() {
         List<Difference> found = new ArrayList<>();
         byOperation.forEach((operation, sides) -> {
-            if (!sides.inFile.equals(sides.inLedger)) {
+            if (!sides.inFile.equals(sides.inLedger) || sides.isRetyped()) {
                 found.add(new Difference(
                         cause(sides),
                         operation,
                         sides.rows == 0 ? null : sides.line,
+                        sides.fileType,
                         money(sides.inFile),
+                        sides.ledgerType,
                         money(sides.inLedger)));
             }
         });
@@ -141,6 +206,9 @@ public final class FileCheck {
     private static String cause(Sides sides) {
         if (sides.rows == 0) {
             return "missing_at_gateway";
+        }
+        if (sides.isRetyped() && sides.rows == 1) {
+            return SettlementFile.isKnown(sides.fileType) ? "wrong_type" : "unknown_row";
         }
         if (sides.inLedger.isEmpty()) {
             return "missing_in_ledger";

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -21,26 +22,45 @@ public final class SettlementFile {
     private static final List<String> NEEDED = List.of("id", "type", "currency", "amount");
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
-    private static final Pattern PLAIN = Pattern.compile("([0-9]{1,15})([.,]0{1,2})?");
 
-    /** Three digits after a point or comma are a thousand, since minor units have no fraction. */
-    private static final Pattern GROUPED =
-            Pattern.compile("([1-9][0-9]{0,2}([., '’])(?:[0-9]{2,3}\\2){0,3}[0-9]{3})((?!\\2)[.,]0+)?");
+    /** The usual direction of each type's money. A bank transfer's is in its sign. */
+    private static final Map<String, Integer> SIGNS = Map.of(
+            "capture",
+            1,
+            "payout_return",
+            1,
+            "chargeback_reversal",
+            1,
+            "refund",
+            -1,
+            "payout",
+            -1,
+            "chargeback",
+            -1,
+            "fee",
+            -1,
+            "bank_transfer",
+            0);
 
     private static final Pattern NEGATIVE = Pattern.compile("[-−] ?(.+)|\\((.+)\\)|(.+)-");
     private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}\\p{Cf}]+");
 
-    /** @param net what it adds to the money that the gateway holds for the platform */
-    public record Row(long line, String id, String reference, String currency, long net) {}
+    /** @param net what it adds to the money that the gateway holds for the platform. For an unknown type, the amount as written */
+    public record Row(long line, String id, String type, String reference, String currency, long net) {}
 
     private SettlementFile() {}
 
-    public static void read(Path file, Consumer<Row> each) throws IOException {
+    static boolean isKnown(String type) {
+        return SIGNS.containsKey(type);
+    }
+
+    public static void read(Path file, Amounts amounts, Consumer<Row> each) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new CommandFailure(file + " is not a file");
         }
         for (char separator : SEPARATORS) {
+            List<String> header = List.of();
             try (CsvReader<CsvRecord> reader = CsvReader.builder()
                     .fieldSeparator(separator)
                     .detectBomHeader(true)
@@ -49,13 +69,21 @@ public final class SettlementFile {
                     .trimWhitespacesAroundQuotes(true)
                     .ofCsvRecord(file)) {
                 Iterator<CsvRecord> records = reader.iterator();
-                List<String> header = findHeader(records);
+                header = findHeader(records);
                 if (!header.isEmpty()) {
-                    records.forEachRemaining(record -> parse(record, header, each));
+                    while (records.hasNext()) {
+                        parse(records.next(), header, amounts, each);
+                    }
                     return;
                 }
             } catch (CsvParseException broken) {
-                throw new CommandFailure(file + " is not valid CSV: " + broken.getMessage());
+                // Quoted cells don't parse with the wrong separator, so above the header this only rules that one out.
+                if (!header.isEmpty()) {
+                    throw new CommandFailure(file + " is not valid CSV: " + broken.getMessage()
+                            + (broken.getCause() == null
+                                    ? ""
+                                    : ": " + broken.getCause().getMessage()));
+                }
             }
         }
         throw new CommandFailure(
@@ -92,7 +120,7 @@ public final class SettlementFile {
         return kept.matches() ? kept.replaceFirst("$1$2") : text;
     }
 
-    private static void parse(CsvRecord record, List<String> header, Consumer<Row> each) {
+    private static void parse(CsvRecord record, List<String> header, Amounts amounts, Consumer<Row> each) {
         UnaryOperator<String> cell = column -> {
             int index = header.indexOf(column);
             return index < 0 || index >= record.getFieldCount() ? "" : tidy(record.getField(index));
@@ -106,12 +134,9 @@ public final class SettlementFile {
             return;
         }
         long line = record.getStartingLineNumber();
-        int sign = switch (type) {
-            case "capture", "payout_return" -> 1;
-            case "refund", "payout", "chargeback" -> -1;
-            default ->
-                throw wrong(line, "type", cell.apply("type"), "capture, refund, payout, chargeback or payout_return");
-        };
+        if (type.isEmpty()) {
+            throw wrong(line, "type", type, "that of the operation, such as capture or refund");
+        }
         String currency = cell.apply("currency").toUpperCase(Locale.ROOT);
         if (id.isEmpty()) {
             throw wrong(line, "id", id, "the gateway's id of the operation");
@@ -124,22 +149,20 @@ public final class SettlementFile {
             throw new CommandFailure(
                     "line " + line + " has more cells than the header; put quotes around any that holds the separator");
         }
-        each.accept(
-                new Row(line, id, cell.apply("reference"), currency, sign * amount(line, cell.apply("amount"), sign)));
+        long net = net(line, cell.apply("amount"), SIGNS.getOrDefault(type, 0), currency, amounts);
+        each.accept(new Row(line, id, type.intern(), cell.apply("reference"), currency, net));
     }
 
     /** Money that goes out may be written as a negative number. */
-    private static long amount(long line, String written, int sign) {
+    private static long net(long line, String written, int sign, String currency, Amounts amounts) {
         Matcher negative = NEGATIVE.matcher(written);
-        String text =
-                sign < 0 && negative.matches() ? negative.replaceFirst("$1$2$3") : written.replaceFirst("^\\+", "");
-        for (Pattern form : List.of(PLAIN, GROUPED)) {
-            Matcher number = form.matcher(text);
-            if (number.matches()) {
-                return Long.parseLong(number.group(1).replaceAll("[^0-9]", ""));
-            }
+        boolean isNegative = sign <= 0 && negative.matches();
+        String text = isNegative ? negative.replaceFirst("$1$2$3") : written.replaceFirst("^\\+", "");
+        try {
+            return (isNegative || sign < 0 ? -1 : 1) * amounts.toMinorUnits(text, currency);
+        } catch (IllegalArgumentException rule) {
+            throw wrong(line, "amount", written, String.valueOf(rule.getMessage()));
         }
-        throw wrong(line, "amount", written, "a whole number of minor units, such as 2599 for 25.99");
     }
 
     private static CommandFailure wrong(long line, String column, String value, String expected) {

@@ -24,9 +24,14 @@ class SettlementFileTest {
     private Path folder;
 
     private List<String> read(String text, Charset charset) throws IOException {
+        return read(text, charset, Amounts.UNSTATED);
+    }
+
+    private List<String> read(String text, Charset charset, Amounts amounts) throws IOException {
         List<String> rows = new ArrayList<>();
         SettlementFile.read(
                 Files.write(folder.resolve("s.csv"), text.getBytes(charset)),
+                amounts,
                 row -> rows.add(row.id() + ' ' + row.net() + ' ' + row.currency()));
         return rows;
     }
@@ -40,7 +45,36 @@ class SettlementFileTest {
                 "id\ttype\tcurrency\tamount\t\n op_a \tcapture\tUSD\t\"2,599\"\nid\ttype\tcurrency\tamount\nop_b\tpayout_return\tEUR\t5.0"
             })
     void readsWhatSpreadsheetsSave(String text) throws IOException {
-        assertThat(read(text, UTF_8)).containsExactly("op_a 2599 USD", "op_b 5 EUR");
+        assertThat(read(text, UTF_8, Amounts.MINOR)).containsExactly("op_a 2599 USD", "op_b 5 EUR");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", ";", "\t", "|"})
+    void cellsMayBeQuotedWithAnySeparator(String separator) throws IOException {
+        String text = "'March, part 1'\n'id'#'type'#'note'#'currency'#'amount'\r\n'op_a'#'fee'#''#'USD'#'7'\r\n"
+                + "'op_b'#'bank_transfer'#'a#b'#'USD'#'-9'\r\n";
+        assertThat(read(text.replace('\'', '"').replace("#", separator), UTF_8))
+                .containsExactly("op_a -7 USD", "op_b -9 USD");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MAJOR    | USD | 120.00   | 12000
+            MAJOR    | USD | 120      | 12000
+            MAJOR    | USD | 0.5      | 50
+            MAJOR    | EUR | 1.234,56 | 123456
+            MAJOR    | USD | 1,234    | 123400
+            MAJOR    | JPY | 120      | 120
+            MAJOR    | KWD | 1.234    | 1234
+            MINOR    | USD | 120.00   | 120
+            MINOR    | KWD | 1.234    | 1234
+            UNSTATED | JPY | 120.00   | 120
+            UNSTATED | USD | 1,234    | 1234
+            """)
+    void amountsAreReadInTheUnitThatIsStated(Amounts unit, String currency, String written, long minor)
+            throws IOException {
+        assertThat(read(HEADER + "op_a,capture," + currency + ",\"" + written + '"', UTF_8, unit))
+                .containsExactly("op_a " + minor + ' ' + currency);
     }
 
     @Test
@@ -62,7 +96,8 @@ class SettlementFileTest {
             op_a,capture,USD,-5 | line 2: the amount is '-5'
             op_a,capture,USD, | line 2: the amount is ''
             op_a,capture,USD,2,599 | line 2 has more cells
-            op_a,fee,USD,5 | line 2: the type is 'fee'
+            op_a,capture,USD,120.00 | line 2: the amount is '120.00', but must be a whole number of minor units; add --amounts
+            op_a,capture,KWD,1.200 | line 2: the amount is '1.200'
             op_a,,USD,5 | line 2: the type is ''
             ,capture,USD,5 | line 2: the id is ''
             op_a,capture,$,5 | line 2: the currency is '$'
