@@ -6,6 +6,7 @@ import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.EntryKind;
 import pay.tessaly.money.ledger.ProRata;
 import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Verdict;
@@ -105,6 +106,12 @@ public final class Clawbacks {
                     null);
         }
         checkout.clawedBack(fact.kind == Kind.CAPTURE_FAILURE, context);
+        Step reversal = checkout.steps().reversal(leg);
+        if (reversal.isOpen() && reversal.withheld() != reversal.withheldNext()) {
+            context.effects()
+                    .outdated(new OperationRef(
+                            OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt()));
+        }
         return Verdict.OK;
     }
 

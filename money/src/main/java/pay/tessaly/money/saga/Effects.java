@@ -13,6 +13,9 @@ public interface Effects {
 
     default void settled(OperationRef ref) {}
 
+    /** The next attempt at this open call would be for another amount, so this one had better not be sent. */
+    default void outdated(OperationRef ref) {}
+
     default void changed(Saga saga) {}
 
     /** The outbox has new entries for this ledger shard. */

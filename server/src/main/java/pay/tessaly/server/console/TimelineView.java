@@ -54,11 +54,11 @@ record TimelineView(Exchange exchange, Inspection inspection) {
     }
 
     private void operation(JsonGenerator json, Kind kind, Order.Leg leg, Step step) {
-        operation(json, kind, leg.seller(), leg.split().amount(), step);
+        operation(json, kind, leg.seller(), leg.split().amount() - step.withheld(), step);
     }
 
     private void operation(JsonGenerator json, Kind kind, String seller, long amount, Step step) {
-        if (step.isUnused()) {
+        if (step.isUnused() || step.isWaived()) {
             return;
         }
         var ref = new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());

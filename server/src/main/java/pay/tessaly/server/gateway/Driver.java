@@ -112,6 +112,18 @@ public final class Driver {
         }
     }
 
+    /**
+     * Gives up a call whose amount is out of date, if it has never been sent. It ends here before its key is declared dead,
+     * and that entry is applied, if ever, before a later leader takes the call on.
+     */
+    public void withdraw(OperationRef ref) {
+        Resolution resolution = find(ref);
+        if (resolution != null && resolution.isUntouched()) {
+            resolution.end(false);
+            leader.propose(Command.settle(new Outcome(ref, Outcome.Result.KEY_DEAD, "")));
+        }
+    }
+
     @Nullable
     Resolution find(OperationRef ref) {
         return open.get(new PackedCall(ref, scratch));

@@ -250,6 +250,11 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         }
     }
 
+    /** Whether nobody has used its key: it was opened in this tenure, and has made no request. */
+    boolean isUntouched() {
+        return !over && safety == null && requests == 0;
+    }
+
     /** Returns false if the gateway has the operation, which then only the gateway can decide. */
     boolean failByOperator() {
         if (pending == null) {
