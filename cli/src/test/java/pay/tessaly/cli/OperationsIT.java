@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,20 @@ class OperationsIT {
                 .contains("has or had this name");
         assertThat(tpay(0, Map.of(), "keys", "list")).containsPattern("leaked +read-only +true");
         assertThat(storedBytes()).contains("key/leaked/").doesNotContain(key.substring(4));
+    }
+
+    @Test
+    void aRenewedCertificateIsServedWithNoRestart() throws Exception {
+        Tpay.start(folder, "certs", "--dir=certs", "--days=3000", "n1=127.0.0.1")
+                .expectExit(0);
+        Instant soonest = Instant.now().plus(Duration.ofDays(2999));
+        SmallCluster.await("n1 shows its new certificate", () -> {
+            try (SSLSocket socket = (SSLSocket)
+                    SSLContext.getDefault().getSocketFactory().createSocket(url(0).getHost(), url(0).getPort())) {
+                X509Certificate shown = (X509Certificate) socket.getSession().getPeerCertificates()[0];
+                return shown.getNotAfter().toInstant().isAfter(soonest);
+            }
+        });
     }
 
     @Test

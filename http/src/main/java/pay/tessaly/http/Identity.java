@@ -8,7 +8,8 @@ import java.io.File;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
 /** A folder with a certificate chain and its key, in PEM. Whatever is wrong with it throws {@link IllegalArgumentException}. */
@@ -18,24 +19,26 @@ public record Identity(Path folder) {
     public static final String AUTHORITY = "ca.crt";
 
     /** For {@link HttpServer}. */
-    public SslContext forHttp() {
-        return checked(() -> Tls.forServer(server()));
+    public ReloadingSslContext forHttp() {
+        return reloading(() -> Tls.forServer(server()));
     }
 
     /** Accepts only peers with a certificate from the folder's own authority. */
-    public SslContext forAcceptingPeers() {
-        return checked(() -> betweenPeers(server().clientAuth(ClientAuth.REQUIRE)));
+    public ReloadingSslContext forAcceptingPeers() {
+        return reloading(() -> betweenPeers(server().clientAuth(ClientAuth.REQUIRE)));
     }
 
     /** Also checks that the peer's certificate names the host that was dialled. */
-    public SslContext forDiallingPeers() {
-        return checked(() -> betweenPeers(SslContextBuilder.forClient()
+    public ReloadingSslContext forDiallingPeers() {
+        return reloading(() -> betweenPeers(SslContextBuilder.forClient()
                 .keyManager(file(CERTIFICATE), file(KEY))
                 .endpointIdentificationAlgorithm("HTTPS")));
     }
 
-    public Instant expiry() {
-        return certificate().getNotAfter().toInstant();
+    List<Long> changedAt() {
+        return Stream.of(CERTIFICATE, KEY, AUTHORITY)
+                .map(name -> file(name).lastModified())
+                .toList();
     }
 
     private SslContext betweenPeers(SslContextBuilder builder) throws SSLException {
@@ -61,10 +64,16 @@ public record Identity(Path folder) {
         SslContext run() throws SSLException;
     }
 
-    private SslContext checked(Build build) {
+    private ReloadingSslContext reloading(Build build) {
+        return new ReloadingSslContext(this, () -> checked(build));
+    }
+
+    private ReloadingSslContext.Loaded checked(Build build) {
         try {
-            certificate().checkValidity();
-            return build.run();
+            X509Certificate certificate = certificate();
+            certificate.checkValidity();
+            return new ReloadingSslContext.Loaded(
+                    build.run(), certificate.getNotAfter().toInstant());
         } catch (GeneralSecurityException | SSLException e) {
             throw new IllegalArgumentException("the certificate in " + folder + " can't be used: " + e, e);
         }

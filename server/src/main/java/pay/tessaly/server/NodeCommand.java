@@ -2,7 +2,6 @@ package pay.tessaly.server;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -32,6 +31,7 @@ import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.Protocol;
+import pay.tessaly.http.ReloadingSslContext;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.server.console.SandboxRoutes;
@@ -84,9 +84,10 @@ public final class NodeCommand implements Callable<Integer> {
         Identity peers = options.towardsPeers();
         InetSocketAddress http = options.local(options.http, clients);
         InetSocketAddress listen = options.local(options.listen, peers);
-        SslContext httpTls = clients == null ? null : clients.forHttp();
+        ReloadingSslContext httpTls = clients == null ? null : clients.forHttp();
+        ReloadingSslContext accepting = peers == null ? null : peers.forAcceptingPeers();
         PeerNetwork.Tls peerTls =
-                peers == null ? null : new PeerNetwork.Tls(peers.forAcceptingPeers(), peers.forDiallingPeers());
+                peers == null || accepting == null ? null : new PeerNetwork.Tls(accepting, peers.forDiallingPeers());
         EventLoopGroup group = EventLoops.create("lane", options.loops);
         List<EventLoop> loops = new ArrayList<>();
         group.forEach(loop -> loops.add((EventLoop) loop));
@@ -112,8 +113,8 @@ public final class NodeCommand implements Callable<Integer> {
                         url -> loops.stream()
                                 .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
                                 .toList()));
-        watchExpiry(server, clients, "clients");
-        watchExpiry(server, peers, "nodes");
+        watchExpiry(server, httpTls, "clients");
+        watchExpiry(server, accepting, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
@@ -138,13 +139,15 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static void watchExpiry(Server server, @Nullable Identity identity, String shownTo) {
-        if (identity != null) {
-            long expiryS = identity.expiry().getEpochSecond();
+    private static void watchExpiry(Server server, @Nullable ReloadingSslContext tls, String shownTo) {
+        if (tls != null) {
             server.meters()
                     .lanes()
                     .getFirst()
-                    .watch(readings -> readings.add(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiryS, shownTo));
+                    .watch(readings -> readings.add(
+                            Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS,
+                            tls.expiry().getEpochSecond(),
+                            shownTo));
         }
     }
 

@@ -1,0 +1,89 @@
+package pay.tessaly.http;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSessionContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows an {@link Identity}'s files. New connections get the newest certificate that could be loaded, so a renewal
+ * that is half copied or wrong changes nothing.
+ */
+public final class ReloadingSslContext extends SslContext {
+    private static final Logger LOG = LoggerFactory.getLogger(ReloadingSslContext.class);
+    private static final long LOOK_EVERY_S = 2;
+    private static final ScheduledExecutorService WATCHER = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("certificates").daemon().factory());
+
+    record Loaded(SslContext context, Instant expiry) {}
+
+    private final Identity identity;
+    private final Supplier<Loaded> load;
+    private List<Long> seen;
+    private volatile Loaded current;
+
+    ReloadingSslContext(Identity identity, Supplier<Loaded> load) {
+        this.identity = identity;
+        this.load = load;
+        seen = identity.changedAt();
+        current = load.get();
+        WATCHER.scheduleWithFixedDelay(this::reloadIfChanged, LOOK_EVERY_S, LOOK_EVERY_S, TimeUnit.SECONDS);
+    }
+
+    private void reloadIfChanged() {
+        List<Long> now = identity.changedAt();
+        if (!now.equals(seen)) {
+            seen = now;
+            try {
+                current = load.get();
+                LOG.info("the certificate in {} is reloaded, and expires at {}", identity.folder(), expiry());
+            } catch (IllegalArgumentException unusable) {
+                LOG.warn("{}; the one before stays in use", unusable.getMessage());
+            }
+        }
+    }
+
+    /** Of the certificate in use. */
+    public Instant expiry() {
+        return current.expiry;
+    }
+
+    @Override
+    public SSLEngine newEngine(ByteBufAllocator allocator) {
+        return current.context.newEngine(allocator);
+    }
+
+    @Override
+    public SSLEngine newEngine(ByteBufAllocator allocator, String peerHost, int peerPort) {
+        return current.context.newEngine(allocator, peerHost, peerPort);
+    }
+
+    @Override
+    public boolean isClient() {
+        return current.context.isClient();
+    }
+
+    @Override
+    public List<String> cipherSuites() {
+        return current.context.cipherSuites();
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public io.netty.handler.ssl.ApplicationProtocolNegotiator applicationProtocolNegotiator() {
+        return current.context.applicationProtocolNegotiator();
+    }
+
+    @Override
+    public SSLSessionContext sessionContext() {
+        return current.context.sessionContext();
+    }
+}
