@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -16,6 +17,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Terms;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -42,6 +44,9 @@ public final class Machine {
     private long wallErrorMs;
     private boolean acceptDataLoss;
     private boolean retired;
+    private NodeProcess.@Nullable Strand logWriter;
+    private long logDelayUs;
+    private ToLongFunction<Letter> letterCostUs = _ -> 0;
 
     Machine(World world, Member member) {
         this.world = world;
@@ -103,11 +108,13 @@ public final class Machine {
         for (int lane = 0; lane < member.cores(); lane++) {
             loops.add(new SimulatedLoop(started.newStrand(false), originMs));
         }
+        logWriter = started.newStrand(true);
+        logWriter.delayTurns(logDelayUs);
         Host host = new Host(
                 List.<Loop>copyOf(loops),
                 (_, address, packet) -> world.wires().send(this, world.machineAt(address), packet),
                 disk,
-                started.newStrand(true),
+                logWriter,
                 () -> started.newStrand(true));
         started.run(() -> {
             LossConsent consent = new LossConsent(name());
@@ -119,6 +126,7 @@ public final class Machine {
             if (acceptDataLoss) {
                 consent.grant(server.node().view(), name());
             }
+            server.node().observeLetters(letter -> started.spend(letterCostUs.applyAsLong(letter)));
             server.node().start();
         });
     }
@@ -174,6 +182,17 @@ public final class Machine {
     /** Makes some writers wait, as a slow or full disk does. */
     public Runnable stallDisk() {
         return process.stall(true);
+    }
+
+    /** From now on, as on a slow disk, each write of the log takes this much longer. */
+    public void delayLogWrites(long delayMs) {
+        logDelayUs = delayMs * 1000;
+        requireNonNull(logWriter).delayTurns(logDelayUs);
+    }
+
+    /** From now on, each letter keeps the lane that takes it busy for so many microseconds. */
+    public void chargeForLetters(ToLongFunction<Letter> costUs) {
+        letterCostUs = costUs;
     }
 
     /** No timer fires, while its clocks run and it still serves requests. Returns what lets them fire. */
@@ -242,7 +261,7 @@ public final class Machine {
 
         @Override
         public long nowMs() {
-            return originMs + (time.nowUs() + time.nowUs() * driftPerMillion / 1_000_000) / 1000;
+            return originMs + (strand.nowUs() + strand.nowUs() * driftPerMillion / 1_000_000) / 1000;
         }
 
         @Override

@@ -86,6 +86,13 @@ final class NodeProcess {
         }
     }
 
+    /** The running thread spends this much CPU time, and starts no other task meanwhile. */
+    void spend(long durationUs) {
+        if (running != null && durationUs > 0) {
+            running.busyUntilUs = running.nowUs() + durationUs;
+        }
+    }
+
     void run(Runnable task) {
         time.actor = name;
         try {
@@ -109,6 +116,8 @@ final class NodeProcess {
         private final boolean timersFirst = time.chance(0.5);
         private boolean due;
         private int stalls;
+        private long busyUntilUs;
+        private long startDelayUs;
 
         private Strand(boolean mayBlock) {
             this.mayBlock = mayBlock;
@@ -120,6 +129,16 @@ final class NodeProcess {
                 tasks.add(task);
                 wake();
             }
+        }
+
+        /** The time as this thread sees it, which is ahead by what its current task has cost so far. */
+        long nowUs() {
+            return Math.max(time.nowUs(), busyUntilUs);
+        }
+
+        /** Each of its turns begins this much later. */
+        void delayTurns(long delayUs) {
+            startDelayUs = delayUs;
         }
 
         /** Like {@link #execute}, from an event that may run the thread there and then. */
@@ -148,13 +167,16 @@ final class NodeProcess {
             }
             if (!due && !tasks.isEmpty() && mayRun()) {
                 due = true;
-                time.afterUs(time.random().nextLong(10, 200), turn);
+                time.afterUs(
+                        nowUs() - time.nowUs() + startDelayUs + time.random().nextLong(10, 200), turn);
             }
         }
 
         private void turn() {
             due = true;
-            for (int left = mayBlock ? 1 : TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && mayRun(); left--) {
+            for (int left = mayBlock ? 1 : TASKS_PER_TURN;
+                    left > 0 && !tasks.isEmpty() && mayRun() && busyUntilUs <= time.nowUs();
+                    left--) {
                 running = this;
                 run(tasks.remove());
                 running = null;
