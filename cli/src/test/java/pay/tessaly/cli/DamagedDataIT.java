@@ -139,7 +139,7 @@ class DamagedDataIT {
         cluster.awaitLog(3, "shard 1 has no intact checkpoint");
         cluster.awaitLog(3, "shards/2/history is damaged");
         cluster.awaitLog(3, "it is rebuilt from the history");
-        cluster.awaitLog(3, "log/1 is torn or damaged");
+        cluster.awaitLog(3, "log/1 is damaged");
         cluster.awaitReady(3);
     }
 

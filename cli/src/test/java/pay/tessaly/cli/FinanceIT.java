@@ -223,20 +223,26 @@ class FinanceIT {
             for (Path file : files.toList()) {
                 byte[] bytes = Files.readAllBytes(file);
                 Decoder in = new Decoder(bytes, (int) Records.START, bytes.length);
-                int start = bytes.length - in.remaining();
-                for (Decoder record = in.checked(); record != null; record = in.checked()) {
-                    String text = new String(record.rest(), StandardCharsets.ISO_8859_1);
+                while (in.remaining() > 0) {
+                    int start = bytes.length - in.remaining();
+                    int stored = in.fixed32();
+                    byte[] record = in.bytes();
+                    String text = new String(record, StandardCharsets.ISO_8859_1);
                     if (text.contains(from)) {
                         byte[] forged = text.replace(from, to).getBytes(StandardCharsets.ISO_8859_1);
+                        int salt = stored
+                                ^ new Decoder(new Encoder()
+                                                .checked(new Encoder().raw(record, 0, record.length))
+                                                .toBytes())
+                                        .fixed32();
                         try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
                             out.seek(start);
                             out.write(new Encoder()
-                                    .checked(new Encoder().raw(forged, 0, forged.length))
+                                    .checked(new Encoder().raw(forged, 0, forged.length), salt)
                                     .toBytes());
                         }
                         return true;
                     }
-                    start = bytes.length - in.remaining();
                 }
             }
         }

@@ -86,7 +86,7 @@ public final class Node {
         membership = new Membership(lanes.getFirst(), config, host, clock, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         survey = new Survey(lanes.getFirst(), self.name());
-        storage = new Storage(host, config.logSegmentBytes());
+        storage = new Storage(host, config.logSegmentBytes(), self.name(), view);
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
                 : new VersionedService(

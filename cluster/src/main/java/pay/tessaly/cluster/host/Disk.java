@@ -2,11 +2,13 @@ package pay.tessaly.cluster.host;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's data folder. Names may contain slashes. A write waits while the disk is full; any other failure, and above
- * all a failed sync, throws and so stops the node.
+ * A node's data folder. Names may contain slashes. A write waits while the disk is full. A sector that can't be read
+ * reads as zeros, which no checksum accepts, so it is repaired like any other damage. Any other failure, and above all a
+ * failed sync, throws and so stops the node.
  */
 public interface Disk {
     /** Opens a file, making it if it is missing. Its name is durable on return. */
@@ -31,6 +33,9 @@ public interface Disk {
 
     /** May be a second old. */
     long freeBytes();
+
+    /** From now on, this is told how many microseconds each sync of a file took, on the thread that waited. */
+    void timeSyncs(LongConsumer observer);
 
     /** Reads and writes may come from different threads. */
     interface File {

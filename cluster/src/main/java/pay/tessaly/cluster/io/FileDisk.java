@@ -17,15 +17,16 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 
-/** A data folder on a real file system, locked against other processes. */
+/** A data folder on a real file system, locked against other processes and closed to other users. */
 public final class FileDisk implements Disk {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final long FULL_BYTES = 1 << 20;
@@ -33,6 +34,10 @@ public final class FileDisk implements Disk {
 
     /** The JDK copies a write through a native buffer of its size, and keeps that buffer for the thread. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
+
+    private static final int SECTOR_BYTES = 512;
+    private static final Set<StandardOpenOption> FOR_WRITING =
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
 
     private interface Io<T> {
         T run() throws IOException;
@@ -44,6 +49,7 @@ public final class FileDisk implements Disk {
     /** Null if the folder is only read. */
     private final @Nullable FileLock lock;
 
+    private volatile LongConsumer syncObserver = _ -> {};
     private volatile long freeBytes;
     private volatile long freeBytesAtNs = System.nanoTime() - 2 * SECOND_NS;
 
@@ -62,32 +68,36 @@ public final class FileDisk implements Disk {
         volume = io(() -> Files.getFileStore(root));
         FileLock taken = !writable
                 ? null
-                : io(() -> FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+                : io(() -> FileChannel.open(root.resolve("lock"), FOR_WRITING, OwnerOnly.FILE)
                         .tryLock());
         if (writable && taken == null) {
             throw new IllegalArgumentException("another process is using the data folder " + root);
         }
         lock = taken;
+        if (writable) {
+            OwnerOnly.restrict(root);
+        }
     }
 
     @Override
     public File open(String name) {
         Path path = root.resolve(name);
         if (lock == null) {
-            return new OpenFile(io(() -> FileChannel.open(path, StandardOpenOption.READ)));
+            return new OpenFile(path, io(() -> FileChannel.open(path, StandardOpenOption.READ)));
         }
         FileChannel channel = whenRoom(() -> {
             makeFolders(folderOf(path));
-            return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            return FileChannel.open(path, FOR_WRITING, OwnerOnly.FILE);
         });
         syncFolder(folderOf(path));
-        return new OpenFile(channel);
+        return new OpenFile(path, channel);
     }
 
     @Override
     public byte @Nullable [] read(String name) {
-        try {
-            return Files.readAllBytes(root.resolve(name));
+        Path path = root.resolve(name);
+        try (FileChannel channel = FileChannel.open(path)) {
+            return new OpenFile(path, channel).read(0, Math.toIntExact(channel.size()));
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException failure) {
@@ -107,7 +117,10 @@ public final class FileDisk implements Disk {
 
     @Override
     public void rename(String from, String to) {
-        whenRoom(() -> Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+        whenRoom(() -> {
+            makeFolders(folderOf(root.resolve(to)));
+            return Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        });
         syncFolder(folderOf(root.resolve(to)));
     }
 
@@ -130,16 +143,15 @@ public final class FileDisk implements Disk {
         }
     }
 
-    /** An index is made from its history, so one that won't open is simply made again. */
     @Override
     public Index openIndex(String folder) {
-        try {
-            return new RocksIndex(root.resolve(folder));
-        } catch (CorruptException damage) {
-            LOG.warn("{}; it is rebuilt from the history", damage.getMessage());
-            delete(folder);
-            return new RocksIndex(root.resolve(folder));
-        }
+        whenRoom(() -> Files.createDirectories(root.resolve(folder), OwnerOnly.FOLDER));
+        return new RocksIndex(root.resolve(folder));
+    }
+
+    @Override
+    public void timeSyncs(LongConsumer observer) {
+        syncObserver = observer;
     }
 
     @Override
@@ -173,7 +185,7 @@ public final class FileDisk implements Disk {
     private static void makeFolders(Path folder) {
         if (!Files.isDirectory(folder)) {
             makeFolders(folderOf(folder));
-            io(() -> Files.createDirectories(folder));
+            io(() -> Files.createDirectories(folder, OwnerOnly.FOLDER));
             syncFolder(folderOf(folder));
         }
     }
@@ -199,9 +211,11 @@ public final class FileDisk implements Disk {
     }
 
     private final class OpenFile implements File {
+        private final Path path;
         private final FileChannel channel;
 
-        OpenFile(FileChannel channel) {
+        OpenFile(Path path, FileChannel channel) {
+            this.path = path;
             this.channel = channel;
         }
 
@@ -213,11 +227,37 @@ public final class FileDisk implements Disk {
         @Override
         public byte[] read(long position, int length) {
             ByteBuffer buffer = ByteBuffer.allocate(length);
+            try {
+                fill(buffer, position);
+            } catch (IOException failure) {
+                if (!channel.isOpen() || !Files.isRegularFile(path)) {
+                    throw new UncheckedIOException(failure);
+                }
+                LOG.warn("{} has a sector that can't be read: {}", path, failure.getMessage());
+                fillBySector(buffer, position);
+            }
+            return buffer.position() < length ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
+        }
+
+        private void fill(ByteBuffer buffer, long start) throws IOException {
             int got = 0;
             while (buffer.hasRemaining() && got >= 0) {
-                got = io(() -> channel.read(buffer, position + buffer.position()));
+                got = channel.read(buffer, start + buffer.position());
             }
-            return buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
+        }
+
+        private void fillBySector(ByteBuffer buffer, long start) {
+            int end = Math.clamp(size() - start, 0, buffer.capacity());
+            while (buffer.position() < end) {
+                long inSector = SECTOR_BYTES - (start + buffer.position()) % SECTOR_BYTES;
+                buffer.limit((int) Math.min(end, buffer.position() + inSector));
+                try {
+                    fill(buffer, start);
+                } catch (IOException _) {
+                    // It stays zeros.
+                }
+                buffer.position(buffer.limit());
+            }
         }
 
         @Override
@@ -238,10 +278,12 @@ public final class FileDisk implements Disk {
         /** Never tried twice: after a failure the kernel may have dropped the pages, and would report success. */
         @Override
         public void sync() {
+            long startNs = System.nanoTime();
             io(() -> {
                 channel.force(false);
                 return channel;
             });
+            syncObserver.accept((System.nanoTime() - startNs) / 1000);
         }
 
         @Override

@@ -146,9 +146,10 @@ final class RocksIndex implements Disk.Index {
     /** Only damage is worth a rebuild. Any other failure is the machine's, and stops the node. */
     private static RuntimeException corrupt(Path folder, RocksDBException failure) {
         String message = "the index " + folder + " failed: " + failure.getMessage();
-        // A lost manifest is an I/O error to RocksDB, and the binding has no code for a missing file.
+        // A lost manifest is an I/O error to RocksDB, and the binding has no code for a missing file or a bad sector.
         boolean damaged = (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption)
-                || message.contains("No such file or directory");
-        return damaged ? new CorruptException(message) : new IllegalStateException(message, failure);
+                || message.contains("No such file or directory")
+                || message.contains("Input/output error");
+        return damaged ? CorruptException.inIndex(message) : new IllegalStateException(message, failure);
     }
 }

@@ -11,6 +11,8 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
@@ -24,12 +26,17 @@ final class Export {
     static final int FENCE = 3;
     static final int TESTAMENT = 4;
 
-    /** For a position from outside the cluster, where finding no record doesn't mean that the file is damaged. */
+    /** Version 0.2 takes a {@link #HISTORY} at which no record starts for damage, and deletes its copy. */
     static final int HISTORY_IF_VALID = 5;
+
+    static final int LINEAGE = 16;
+    static final int REPLACES = 17;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
+    private final View view;
+    private final int shard;
     private final ShardStore store;
 
     /** By the index that each is as of. There is one for each replica that is copying from here. */
@@ -38,8 +45,10 @@ final class Export {
     private @Nullable Testament testament;
     private long usedMs;
 
-    Export(Loop loop, ShardStore store) {
-        this.loop = loop;
+    Export(Lane lane, int shard, ShardStore store) {
+        loop = lane.loop();
+        view = lane.view();
+        this.shard = shard;
         this.store = store;
     }
 
@@ -47,20 +56,31 @@ final class Export {
         testament = last;
     }
 
-    void serve(Decoder request, Service service, Consumer<Answer> reply) {
+    /** @param service null while the replica is being loaded, when only its history is served */
+    void serve(Decoder request, @Nullable Service service, Consumer<Answer> reply) {
         usedMs = loop.nowMs();
         int type = request.count();
+        if (type == HISTORY || type == HISTORY_IF_VALID) {
+            store.readHistory(
+                    request.number(),
+                    PIECE_BYTES,
+                    records -> reply.accept(
+                            records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records)));
+        } else if (service == null) {
+            reply.accept(Answer.unavailable("the replica is being loaded"));
+        } else {
+            serve(type, request, service, reply);
+        }
+    }
+
+    private void serve(int type, Decoder request, Service service, Consumer<Answer> reply) {
         switch (type) {
-            case HISTORY ->
-                store.readHistory(request.number(), PIECE_BYTES, records -> reply.accept(new Answer.Ok(records)));
-            case HISTORY_IF_VALID -> {
-                long from = request.number();
-                if (from > 0 && store.archive().scan(from, _ -> false)) {
-                    store.readHistory(from, PIECE_BYTES, records -> reply.accept(new Answer.Ok(records)));
-                } else {
-                    reply.accept(Answer.unavailable("no record starts there"));
-                }
-            }
+            case LINEAGE -> reply.accept(Answer.ok(store.log().lineage()));
+            case REPLACES ->
+                reply.accept(
+                        Disposal.replaces(request, view, shard, store)
+                                ? new Answer.Ok(new byte[0])
+                                : Answer.unavailable("keep that copy"));
             case SNAPSHOT -> {
                 if (snapshots.size() >= Shard.SLOTS) {
                     snapshots.remove(Collections.min(snapshots.keySet()));

@@ -6,6 +6,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.Snapshot;
@@ -20,6 +21,12 @@ public record RemoteReplica(Router router, int shard, String address) {
     /** Like {@link #history}, for a position that a client gave. */
     public void historyIfValid(long from, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.HISTORY_IF_VALID).number(from), then);
+    }
+
+    void lineage(Consumer<@Nullable Lineage> then) {
+        fetch(
+                out -> out.number(Export.LINEAGE),
+                bytes -> then.accept(bytes == null ? null : Lineage.read(new Decoder(bytes))));
     }
 
     public void snapshot(Consumer<@Nullable Snapshot> then) {

@@ -30,6 +30,8 @@ final class Replica {
     private final Consumer<CorruptException> onCorrupt;
     private final ShardStore store;
     private final Export export;
+    private final HistoryRepair repair;
+    private final Disposal disposal;
 
     /** Null while it is being loaded. */
     private @Nullable Service service;
@@ -50,7 +52,7 @@ final class Replica {
     private long nextScrubMs;
     private boolean holdsPermit;
     private boolean copied;
-    private boolean deleted;
+    private boolean closed;
 
     Replica(Lane lane, Replicas.Shared shared, int id, Consumer<CorruptException> onCorrupt) {
         this.lane = lane;
@@ -58,14 +60,17 @@ final class Replica {
         this.id = id;
         this.onCorrupt = onCorrupt;
         store = shared.storage().open(id, lane.loop(), onCorrupt);
-        export = new Export(lane.loop(), store);
+        export = new Export(lane, id, store);
+        repair = new HistoryRepair(lane, shared.node(), id, store.scrubber());
+        disposal = new Disposal(lane, shared.node(), store.log());
         nextImportMs = lane.loop().nowMs();
         nextScrubMs = nextImportMs;
         renewTicket();
     }
 
-    void load() {
-        store.load(this::onLoaded);
+    /** @param damage what stopped the last replica of this shard here, if anything */
+    void load(@Nullable CorruptException damage) {
+        store.load(damage, this::onLoaded);
     }
 
     private void onLoaded(byte[] image) {
@@ -97,6 +102,9 @@ final class Replica {
             if (voter != null) {
                 voter.resume(service);
             }
+        }
+        if (!shard.involves(shared.node())) {
+            endTakingOver();
         }
         copied = copied && shard.isMovingTo(shared.node());
         publish();
@@ -141,7 +149,7 @@ final class Replica {
             voter.tick();
         }
         if (service != null) {
-            store.checkpointIfDue(service);
+            store.tick(service);
             if (voter == null && shard().slotOf(shared.node()) != Shard.NO_SLOT) {
                 place();
             } else if (voter == null && !copied && shard().isMovingTo(shared.node())) {
@@ -153,7 +161,10 @@ final class Replica {
                 nextScrubMs = lane.loop().nowMs() + SCRUB_EVERY_MS;
                 store.scrub();
             }
+        } else {
+            store.tickUnloaded();
         }
+        repair.tick();
         export.tick();
         publish();
     }
@@ -165,9 +176,9 @@ final class Replica {
     }
 
     void onCall(Letter call, Consumer<Answer> reply) {
-        if (call.type() == Letter.Type.FETCH && service != null) {
+        if (call.type() == Letter.Type.FETCH) {
             export.serve(call.body(), service, reply);
-        } else if (call.type() == Letter.Type.FETCH || voter == null) {
+        } else if (voter == null) {
             reply.accept(notHere(call, Shard.NO_SLOT));
         } else {
             voter.onCall(call, reply);
@@ -232,21 +243,39 @@ final class Replica {
         try {
             task.run();
         } catch (CorruptException damage) {
-            if (!deleted) {
+            if (!closed) {
                 onCorrupt.accept(damage);
             }
         }
     }
 
-    void delete() {
-        deleted = true;
+    boolean isReplacedElsewhere() {
+        return disposal.isConfirmed(shard());
+    }
+
+    private void endTakingOver() {
         if (inheritance != null) {
             inheritance.stop();
         }
+        inheritance = null;
+        testament = null;
         endImport();
+    }
+
+    /** Stops for good, and keeps its data. */
+    void close() {
+        endTakingOver();
         if (voter != null) {
             voter.pause();
         }
+        service = null;
+        publish();
+        closed = true;
+        store.close();
+    }
+
+    void delete() {
+        close();
         store.delete();
         lane.view().replicas().remove(id);
     }
@@ -265,7 +294,7 @@ final class Replica {
     }
 
     void publish() {
-        if (!deleted) {
+        if (!closed) {
             lane.view()
                     .replicas()
                     .put(
@@ -277,6 +306,9 @@ final class Replica {
     }
 
     private State stateWithoutSeat() {
+        if (repair.isHalted()) {
+            return State.HALTED;
+        }
         if (service == null || shard().slotOf(shared.node()) != Shard.NO_SLOT) {
             return State.LOADING;
         }

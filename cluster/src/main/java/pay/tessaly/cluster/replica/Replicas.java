@@ -2,7 +2,9 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -17,10 +19,11 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.store.Storage;
 
-/** The replicas on one lane. It makes and deletes them as the placement says, and hands them their letters. */
+/** The replicas on one lane. It makes them as the placement says, deletes them once they are replaced, and hands them their letters. */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final long TICK_MS = 100;
+    private static final long SUMMARY_EVERY_MS = 500;
 
     /**
      * What the replicas of one node share.
@@ -38,6 +41,7 @@ public final class Replicas {
     private final Lane lane;
     private final Shared shared;
     private final Map<Integer, Replica> byShard = new ConcurrentHashMap<>();
+    private final Set<Integer> reopening = new HashSet<>();
 
     public Replicas(Lane lane, Shared shared) {
         this.lane = lane;
@@ -45,27 +49,39 @@ public final class Replicas {
     }
 
     public void start() {
-        lane.loop().every(TICK_MS, () -> byShard.keySet().forEach(shard -> with(shard, Replica::tick)));
+        lane.loop().every(TICK_MS, () -> byShard.keySet().forEach(this::tick));
+        if (lane.index() == 0) {
+            lane.loop().every(SUMMARY_EVERY_MS, shared.storage::summarize);
+        }
+    }
+
+    private void tick(int shard) {
+        with(shard, Replica::tick);
+        Replica replica = byShard.get(shard);
+        if (replica != null && replica.isReplacedElsewhere()) {
+            LOG.info(
+                    "shard {} has moved away and its three replicas have all that was here, so this copy is deleted",
+                    shard);
+            byShard.remove(shard);
+            replica.delete();
+        }
     }
 
     /** Follows the current placement for one shard. */
     public void place(int shard) {
-        boolean wanted = lane.view().placement().shard(shard).involves(shared.node);
-        Replica replica = byShard.get(shard);
-        if (replica == null && (wanted || shared.storage.unopened().contains(shard))) {
-            replica = new Replica(lane, shared, shard, damage -> rebuild(shard, damage));
-            byShard.put(shard, replica);
-            if (wanted) {
-                replica.load();
-            }
+        if (!byShard.containsKey(shard)
+                && !reopening.contains(shard)
+                && (lane.view().placement().shard(shard).involves(shared.node)
+                        || shared.storage.unopened().contains(shard))) {
+            open(shard, null);
         }
-        if (wanted) {
-            with(shard, Replica::place);
-        } else if (replica != null) {
-            LOG.info("shard {} has moved away, so its data here is deleted", shard);
-            byShard.remove(shard);
-            replica.delete();
-        }
+        with(shard, Replica::place);
+    }
+
+    private void open(int shard, @Nullable CorruptException damage) {
+        Replica replica = new Replica(lane, shared, shard, found -> reopen(shard, found));
+        byShard.put(shard, replica);
+        replica.load(damage);
     }
 
     public void deliver(String from, Letter letter) {
@@ -93,10 +109,18 @@ public final class Replicas {
         }
     }
 
-    private void rebuild(int shard, CorruptException damage) {
+    private void reopen(int shard, CorruptException damage) {
+        boolean setAside = damage.part() == CorruptException.Part.WHOLE_COPY;
         LOG.error(
-                "{}. This copy of shard {} is deleted, and will be copied from its peers", damage.getMessage(), shard);
-        requireNonNull(byShard.remove(shard)).delete();
-        place(shard);
+                "{}. This copy of shard {} {}",
+                damage.getMessage(),
+                shard,
+                setAside ? "is set aside, and a new one will be made from its peers" : "stops until that is repaired");
+        reopening.add(shard);
+        requireNonNull(byShard.remove(shard)).close();
+        shared.storage.reopen(shard, setAside, lane.loop(), () -> {
+            reopening.remove(shard);
+            open(shard, damage);
+        });
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -18,7 +19,8 @@ public enum Format {
     /** Also covers the index, which is made from it. */
     HISTORY,
     BACKUP,
-    RUN;
+    RUN,
+    LOG_SUMMARY;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {
@@ -47,15 +49,18 @@ public enum Format {
     @Nullable
     FeatureLevel readLevel(Decoder in, String file) {
         Decoder header = in.checked();
-        if (header == null) {
+        byte[] expected = new Encoder().text(name()).toBytes();
+        // An intact record that says something else was meant for another place.
+        if (header == null
+                || header.remaining() <= expected.length
+                || !Arrays.equals(header.take(expected.length).rest(), expected)) {
             return null;
         }
-        String format = header.text();
         long version = header.number();
-        if (!format.equals(name()) || version < 1 || version > FeatureLevel.LATEST.number()) {
+        if (version < 1 || version > FeatureLevel.LATEST.number()) {
             throw new UnknownVersionException(
                     "%s is in the format %s version %d, but this release reads %s up to version %d. Run the release that wrote it, or a later one."
-                            .formatted(file, format, version, name(), FeatureLevel.LATEST.number()));
+                            .formatted(file, name(), version, name(), FeatureLevel.LATEST.number()));
         }
         return FeatureLevel.of(version);
     }

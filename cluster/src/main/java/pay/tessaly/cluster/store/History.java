@@ -58,15 +58,22 @@ final class History implements Archive {
         if (item == null) {
             item = beingIndexed.find(key);
         }
-        long position = item == null ? stored.index.find(key) : Disk.Index.MISSING;
-        return position == Disk.Index.MISSING ? item : read(position);
+        long position = item == null ? stored.index().find(key) : Disk.Index.MISSING;
+        if (position != Disk.Index.MISSING) {
+            item = read(position);
+            if (!item.key().equals(key)) {
+                throw stored.corrupt(position);
+            }
+        }
+        return item;
     }
 
     @Override
     public Item read(long position) {
         Item item = tryRead(position);
         if (item == null) {
-            throw stored.corrupt(position);
+            requireInsideRecord(position);
+            throw stored.misled(position);
         }
         return item;
     }
@@ -94,11 +101,9 @@ final class History implements Archive {
                 in = bytesAt(position, HistoryFile.MAX_RECORD_BYTES);
                 item = HistoryFile.next(in, position);
             }
-            if (item == null && isInsideRecord(position)) {
-                return false;
-            }
             if (item == null) {
-                throw stored.corrupt(position);
+                requireInsideRecord(position);
+                return false;
             }
             if (!visitor.test(item)) {
                 break;
@@ -108,35 +113,25 @@ final class History implements Archive {
         return true;
     }
 
-    /** Tells a client's wrong position, which must not cost this replica its data, from damage. */
-    private boolean isInsideRecord(long position) {
+    /** Tells a client's wrong position, which must not stop this replica, from damage. */
+    private void requireInsideRecord(long position) {
         long writtenEnd = unwritten.getFirst().start;
-        if (position >= writtenEnd) {
-            return true;
+        if (position < writtenEnd) {
+            stored.requireInsideRecord(position, writtenEnd);
         }
-        int before = (int) Math.min(position - HistoryFile.START, HistoryFile.MAX_RECORD_BYTES);
-        byte[] around = stored.file.read(
-                position - before, before + (int) Math.min(writtenEnd - position, HistoryFile.MAX_RECORD_BYTES));
-        for (int start = Math.min(before, around.length) - 1; start >= 0; start--) {
-            Decoder in = new Decoder(around, start, around.length);
-            if (in.checked() != null && around.length - in.remaining() > before) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private Decoder bytesAt(long position, int maxBytes) {
         long writtenEnd = unwritten.getFirst().start;
         if (position < writtenEnd) {
-            return new Decoder(stored.file.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
+            return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
         }
         for (Block block : unwritten) {
             if (position < block.start + block.bytes.size()) {
                 return new Decoder(block.bytes.array(), (int) (position - block.start), block.bytes.size());
             }
         }
-        throw stored.corrupt(position);
+        throw stored.misled(position);
     }
 
     @Override
@@ -149,7 +144,7 @@ final class History implements Archive {
         Block block = unwritten.getLast();
         if (block.bytes.size() > 0) {
             unwritten.add(new Block(end(), new Encoder(Math.min(BLOCK_BYTES, 2 * block.bytes.size()))));
-            jobs.run(() -> stored.file.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
+            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
         }
     }
 

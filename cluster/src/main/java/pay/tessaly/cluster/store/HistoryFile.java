@@ -1,43 +1,94 @@
 package pay.tessaly.cluster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 
 /**
- * The file of a shard's history, and its index. Every replica has the same bytes at the same positions, so writing a
+ * The file of a shard's history, and its index. Every replica has the same records at the same positions, so writing a
  * stretch again, from a replay or from a peer, is harmless.
  */
 final class HistoryFile {
     static final long START = Format.HISTORY.header().size();
     static final int MAX_RECORD_BYTES = 64 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
     private static final int INDEX_STEP_BYTES = 8 << 20;
 
-    private final String name;
-    final Disk.File file;
-    final Disk.Index index;
+    /** In the index, with the history's id for its position. No record's key starts with a control character. */
+    private static final String OWNER_KEY = "\0history";
 
-    HistoryFile(Disk disk, String folder, long end) {
+    private final Disk disk;
+    private final String name;
+    private final String indexName;
+    private final DamageCounts counts;
+    private final Disk.File file;
+    private volatile HistoryChecksums checksums;
+    private volatile Disk.@Nullable Index index;
+
+    /** Whether the index was deleted for damage, and has yet to catch up. */
+    private boolean rebuildsIndex;
+
+    HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts) {
+        this.disk = disk;
+        this.checksums = checksums;
+        this.counts = counts;
         name = folder + "/history";
+        indexName = folder + "/index";
         file = disk.open(name);
-        if (end == START) {
+        byte[] start = file.read(0, MAX_RECORD_BYTES);
+        if (!Format.HISTORY.readHeader(new Decoder(start), name)) {
             file.write(0, Format.HISTORY.header().array(), (int) START);
+            if (start.length > START) {
+                LOG.error("{} is damaged at byte 0; its header is written again", name);
+                file.sync();
+                counts.countFound(DamageCounts.Part.HISTORY);
+                counts.countRepaired(DamageCounts.Part.HISTORY);
+            }
         }
-        if (file.size() < end || !Format.HISTORY.readHeader(new Decoder(file.read(0, MAX_RECORD_BYTES)), name)) {
-            file.close();
-            throw corrupt(0);
-        }
-        index = disk.openIndex(folder + "/index");
+    }
+
+    /** The bytes from where a record starts, with plain checksums that have yet to be checked. */
+    byte[] read(long position, int length) {
+        // Taken first, since the scrubber may rewrite these records and move on while they are being read.
+        HistoryChecksums before = checksums;
+        return before.toPlain(file.read(position, length), position);
+    }
+
+    void write(long position, byte[] records, int length) {
+        file.write(position, checksums.toStored(records, length, position), length);
+    }
+
+    void sync() {
+        file.sync();
+    }
+
+    HistoryChecksums.Plain plain() {
+        return checksums.plain();
+    }
+
+    /** What {@link #plain} becomes when salting starts. That must be in a checkpoint before it is set. */
+    HistoryChecksums.Plain plainSoFar() {
+        return checksums.isSalting() ? plain() : new HistoryChecksums.Plain(START, file.size());
+    }
+
+    void setPlain(HistoryChecksums.Plain plain) {
+        checksums = new HistoryChecksums(checksums.historyId(), plain);
     }
 
     /** Whole records from a position, each checked: at least one, and about {@code maxBytes} at most. */
     byte[] records(long from, long upTo, int maxBytes) {
-        byte[] bytes = file.read(from, (int) Math.min(upTo - from, Math.max(maxBytes, MAX_RECORD_BYTES)));
+        byte[] bytes = read(from, (int) Math.min(upTo - from, Math.max(maxBytes, MAX_RECORD_BYTES)));
         Decoder in = new Decoder(bytes);
         if (in.checked() == null) {
             throw corrupt(from);
@@ -49,15 +100,98 @@ final class HistoryFile {
         return Arrays.copyOf(bytes, bytes.length - in.remaining());
     }
 
+    /** Like {@link #records}, for a position that may lie inside a record. */
+    Optional<byte[]> recordsIfAny(long from, long upTo, int maxBytes) {
+        try {
+            return Optional.of(records(from, upTo, maxBytes));
+        } catch (CorruptException _) {
+            requireInsideRecord(from, upTo);
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * For a position at which no intact record starts. It returns if that lies inside one, and so is merely wrong.
+     *
+     * @throws CorruptException with the start of the damaged stretch
+     */
+    void requireInsideRecord(long position, long upTo) {
+        HistoryChecksums now = checksums;
+        long damageStart = 0;
+        for (long windowEnd = position; damageStart == 0 && windowEnd > START; windowEnd -= MAX_RECORD_BYTES) {
+            long from = Math.max(START, windowEnd - MAX_RECORD_BYTES);
+            byte[] around = file.read(from, (int) Math.min(upTo - from, 2L * MAX_RECORD_BYTES));
+            for (int at = (int) (windowEnd - from) - 1; at >= 0; at--) {
+                int end = Frames.end(around, at, Math.min(around.length, at + MAX_RECORD_BYTES));
+                if (end != Frames.NONE && now.isIntact(around, at, end, from + at)) {
+                    if (from + end > position) {
+                        return;
+                    }
+                    damageStart = Math.max(damageStart, from + end);
+                }
+            }
+        }
+        throw corrupt(Math.max(damageStart, START));
+    }
+
+    /** Makes the history ready to be read as far as a checkpoint. An index that can't be trusted is built again. */
+    void prepare(long end) {
+        if (file.size() < end) {
+            requireInsideRecord(file.size(), end);
+        }
+        try {
+            openIndex(end);
+        } catch (CorruptException damage) {
+            if (damage.part() != CorruptException.Part.INDEX) {
+                throw damage;
+            }
+            dropIndex(damage.getMessage());
+            openIndex(end);
+        }
+        if (rebuildsIndex) {
+            rebuildsIndex = false;
+            counts.countRepaired(DamageCounts.Part.INDEX);
+        }
+    }
+
+    private void openIndex(long end) {
+        if (index == null) {
+            index = disk.openIndex(indexName);
+        }
+        long owner = index().find(OWNER_KEY);
+        if (owner != Disk.Index.MISSING && owner != checksums.historyId()) {
+            throw CorruptException.inIndex("the index of " + name + " is another history's");
+        }
+        if (owner == Disk.Index.MISSING) {
+            index().add(Map.of(OWNER_KEY, checksums.historyId()), index().coveredUpTo());
+        }
+        indexUpTo(end);
+    }
+
+    /** Only while nothing reads it. */
+    void dropIndex(@Nullable String why) {
+        LOG.warn("{}; it is rebuilt from the history", why);
+        closeIndex();
+        disk.delete(indexName);
+        if (!rebuildsIndex) {
+            rebuildsIndex = true;
+            counts.countFound(DamageCounts.Part.INDEX);
+        }
+    }
+
+    Disk.Index index() {
+        return requireNonNull(index);
+    }
+
     /** Must never run ahead of the durable checkpoint, or a replay would find records from its own future. */
     void indexUpTo(long end) {
-        long position = Math.max(START, index.coveredUpTo());
+        long position = Math.max(START, index().coveredUpTo());
         if (position > end) {
-            throw new CorruptException("the index of " + name + " is newer than its checkpoint");
+            throw CorruptException.inIndex("the index of " + name + " is newer than its checkpoint");
         }
         while (position < end) {
             Map<String, Long> positions = new HashMap<>();
-            Decoder in = new Decoder(file.read(position, (int) Math.min(end - position, INDEX_STEP_BYTES)));
+            Decoder in = new Decoder(read(position, (int) Math.min(end - position, INDEX_STEP_BYTES)));
             long from = position;
             for (Archive.Item item = next(in, position); item != null; item = next(in, position)) {
                 if (!item.key().isEmpty()) {
@@ -66,9 +200,10 @@ final class HistoryFile {
                 position = item.next();
             }
             if (position == from) {
-                throw corrupt(position);
+                requireInsideRecord(position, end);
+                throw misled(position);
             }
-            index.add(positions, position);
+            index().add(positions, position);
         }
     }
 
@@ -82,11 +217,23 @@ final class HistoryFile {
     }
 
     CorruptException corrupt(long position) {
-        return new CorruptException(name + " is damaged at byte " + position);
+        return CorruptException.inHistory(name + " is damaged at byte " + position, position);
+    }
+
+    CorruptException misled(long position) {
+        return CorruptException.inIndex(
+                "the index of " + name + " names byte " + position + ", where no record starts");
     }
 
     void close() {
         file.close();
-        index.close();
+        closeIndex();
+    }
+
+    private void closeIndex() {
+        if (index != null) {
+            index.close();
+        }
+        index = null;
     }
 }

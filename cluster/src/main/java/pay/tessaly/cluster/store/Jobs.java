@@ -18,7 +18,13 @@ final class Jobs {
         this.onCorrupt = onCorrupt;
     }
 
+    /** Damage that the job finds stops the replica. */
     <T> void get(Supplier<T> job, Consumer<T> then) {
+        attempt(job, then, onCorrupt);
+    }
+
+    /** For a job that can find a history damaged and leave the replica as good as before. */
+    <T> void attempt(Supplier<T> job, Consumer<T> then, Consumer<CorruptException> onDamage) {
         worker.execute(() -> {
             if (stopped) {
                 return;
@@ -27,7 +33,7 @@ final class Jobs {
                 T result = job.get();
                 onLoop(() -> then.accept(result));
             } catch (CorruptException damage) {
-                onLoop(() -> onCorrupt.accept(damage));
+                onLoop(() -> onDamage.accept(damage));
             }
         });
     }

@@ -19,6 +19,9 @@ final class LogState implements Encodable {
     static final int TRUNCATE = 3;
     static final int FILLED = 4;
 
+    /** No log reaches this. */
+    static final LogPosition UNKNOWN_LOSS = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+
     final int[] epochs = new int[Shard.SLOTS];
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
@@ -28,11 +31,39 @@ final class LogState implements Encodable {
     /** The last among the applied entries. */
     QuorumMark appliedMark = QuorumMark.ALL_IN;
 
+    /** Kept beside the checkpoint: see {@link CheckpointFile}. */
+    Lineage lineage = Lineage.EMPTY;
+
+    /** See {@link ShardLog#lost}. It is kept in the {@link LogSummary}. */
+    LogPosition lost = LogPosition.EMPTY;
+
     /** How far the log was known to be committed when the node stopped. */
     long committedIndex;
 
     LogPosition last() {
         return unapplied.isEmpty() ? applied : unapplied.getLast().position();
+    }
+
+    LogSummary.Tail tail() {
+        return new LogSummary.Tail(term, filledSeat, last().max(lost));
+    }
+
+    void forgetLossIfRegained() {
+        lost = last().isBefore(lost) ? lost : LogPosition.EMPTY;
+    }
+
+    /** Counts the entries that are known to be committed, applied or not. */
+    Lineage committedLineage() {
+        Lineage result = lineage;
+        LogPosition end = applied;
+        for (LogItem item : unapplied) {
+            if (item.position().index() > committedIndex) {
+                break;
+            }
+            result = result.after(end, item);
+            end = item.position();
+        }
+        return result.endingAt(end);
     }
 
     void truncateFrom(long index) {
@@ -45,10 +76,18 @@ final class LogState implements Encodable {
     void replay(Decoder record) {
         int type = record.count();
         switch (type) {
-            case TERM -> term = record.count();
+            case TERM -> term = Math.max(term, record.count());
             case EPOCH -> epochs[record.count()] = record.count();
-            case FILLED -> filledSeat = record.count();
-            case TRUNCATE -> truncateFrom(record.number());
+            case FILLED -> {
+                int seat = record.count();
+                // A repeat says that a loss was made good.
+                lost = seat == filledSeat ? LogPosition.EMPTY : lost;
+                filledSeat = seat;
+            }
+            case TRUNCATE -> {
+                forgetLossIfRegained();
+                truncateFrom(record.number());
+            }
             case APPEND -> {
                 long committed = record.number();
                 int previousTerm = record.count();
@@ -57,6 +96,8 @@ final class LogState implements Encodable {
                 if (last().equals(new LogPosition(previousTerm, item.position().index() - 1))) {
                     unapplied.add(item);
                     committedIndex = committed;
+                } else {
+                    lost = lost.max(item.position());
                 }
             }
             default -> throw MalformedException.unknown("log record", type);

@@ -3,10 +3,9 @@ package pay.tessaly.cluster.store;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Disk;
 
@@ -14,87 +13,51 @@ import pay.tessaly.cluster.host.Disk;
  * The files of the write-ahead log. A position is a segment's number times 2^32, plus an offset in it.
  *
  * <p>A segment that nobody needs is renamed and written over, since syncing a file that doesn't grow takes half the
- * time. Its old records don't count, because checksums are salted with the segment's number. Its length says nothing
+ * time. Its old records don't count, because checksums are salted with their position. Its length says nothing
  * either, so each segment starts by saying where the one before it ended. Until there are such files, a
  * quiet log grows its file by many zeros at once, which read as the end.
  */
 final class Segments {
-    private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
     private static final String FOLDER = "log";
     private static final int OFFSET_BITS = 32;
     private static final int MAX_SPARE = 4;
-    private static final long NOTHING = -1;
     private static final int PAGE_BYTES = 4096;
     private static final int MAX_PADDING_BYTES = 16 * PAGE_BYTES;
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
-    /** Takes the records that were found at start. */
-    interface Reader {
-        void accept(int shard, long position, Decoder record);
-    }
-
     private final Disk disk;
+    private final int segmentBytes;
     private final int paddingBytes;
     private final ArrayDeque<Long> onDisk = new ArrayDeque<>();
     private Disk.@Nullable File current;
     private long currentBytes;
 
+    /** The segments that were read from the first damage on, and whether what they lost is still missing. */
+    private List<Long> damaged = List.of();
+
+    private BooleanSupplier isUnrepaired = () -> false;
+
     Segments(Disk disk, int segmentBytes) {
         this.disk = disk;
+        this.segmentBytes = segmentBytes;
         paddingBytes = Math.min(MAX_PADDING_BYTES, segmentBytes / 16);
+        onDisk.addAll(list(disk));
     }
 
-    /**
-     * Reads the segments from this number on, and returns the position at which the log ends. All after a damaged
-     * record is dropped. That leaves an old disk, which the restart rule makes safe.
-     */
-    long recover(long fromSegment, Reader reader) {
-        long end = 0;
-        boolean intact = true;
-        for (long segment :
-                disk.list(FOLDER).stream().map(Long::valueOf).sorted().toList()) {
-            if (intact && segment >= fromSegment) {
-                long reached = read(segment, end, reader);
-                intact = reached != NOTHING;
-                end = intact ? reached : end;
-            }
-            if (intact) {
-                onDisk.add(segment);
-            } else {
-                LOG.warn("{} is torn or damaged, or follows damage; peers will supply what it held", name(segment));
-                disk.delete(name(segment));
-            }
-        }
-        return end;
+    static List<Long> list(Disk disk) {
+        return disk.list(FOLDER).stream().map(Long::valueOf).sorted().toList();
     }
 
-    private long read(long segment, long previousEnd, Reader reader) {
-        byte[] content = requireNonNull(disk.read(name(segment)));
-        Decoder in = new Decoder(content);
-        Decoder link = Format.LOG.readHeader(in, name(segment)) ? in.checked((int) segment) : null;
-        if (link == null || (previousEnd != 0 && link.number() != previousEnd)) {
-            return NOTHING;
-        }
-        // What is read may be only in the page cache, and is about to be counted as durable.
-        Disk.File file = disk.open(name(segment));
-        file.sync();
-        file.close();
-        while (true) {
-            long position = startOf(segment) + content.length - in.remaining();
-            Decoder record = in.checked((int) segment);
-            if (record == null) {
-                return position;
-            }
-            reader.accept(record.count(), position, record);
-        }
+    /** The files from here on are never reused. They hold entries behind a gap, so an operator may need them. */
+    void markDamaged(long position, BooleanSupplier stillUnrepaired) {
+        damaged = onDisk.stream()
+                .filter(segment -> segment >= segmentOf(position))
+                .toList();
+        isUnrepaired = stillUnrepaired;
     }
 
-    static void writeStart(long segment, long previousEnd, Encoder out) {
-        writeRecord(segment, new Encoder().number(previousEnd), out.raw(Format.LOG.header()));
-    }
-
-    static void writeRecord(long segment, Encoder record, Encoder out) {
-        out.checked(record, (int) segment);
+    int segmentBytes() {
+        return segmentBytes;
     }
 
     /** The highest number in use, or 0. */
@@ -107,6 +70,7 @@ final class Segments {
         if (current != null) {
             current.close();
         }
+        retireDamaged(neededFrom);
         long spare = onDisk.stream().filter(old -> old < neededFrom).count();
         if (spare > MAX_SPARE) {
             disk.delete(name(onDisk.remove()));
@@ -117,6 +81,18 @@ final class Segments {
         current = disk.open(name(segment));
         currentBytes = current.size();
         onDisk.add(segment);
+    }
+
+    private void retireDamaged(long neededFrom) {
+        long below = damaged.isEmpty() ? 0 : Math.min(neededFrom, damaged.getLast() + 1);
+        while (!onDisk.isEmpty() && onDisk.getFirst() < below) {
+            long old = onDisk.remove();
+            if (damaged.contains(old) && isUnrepaired.getAsBoolean()) {
+                disk.rename(name(old), Storage.SET_ASIDE + "/log-" + old);
+            } else {
+                disk.delete(name(old));
+            }
+        }
     }
 
     /** Writes to the latest segment, and syncs it. */
@@ -139,7 +115,7 @@ final class Segments {
         }
     }
 
-    private static String name(long segment) {
+    static String name(long segment) {
         return FOLDER + '/' + segment;
     }
 

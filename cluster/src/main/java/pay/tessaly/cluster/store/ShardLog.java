@@ -63,6 +63,35 @@ public final class ShardLog {
             state.filledSeat = seat;
             write(start(LogState.FILLED).number(seat));
         }
+        if (hasLost()) {
+            state.lost = LogPosition.EMPTY;
+            write(start(LogState.FILLED).number(seat));
+        }
+    }
+
+    /**
+     * How far this log had reached before damage cut it short, until it has caught up with its peers again. Otherwise
+     * {@link LogPosition#EMPTY}.
+     */
+    public LogPosition lost() {
+        return state.lost;
+    }
+
+    boolean hasLost() {
+        return !state.lost.equals(LogPosition.EMPTY);
+    }
+
+    public Lineage lineage() {
+        return state.lineage.endingAt(state.applied);
+    }
+
+    /** Takes over what a peer can prove, before its state is copied. Returns false if that is another history. */
+    public boolean adopt(Lineage peers) {
+        boolean same = !lineage().conflictsWith(peers);
+        if (same && state.applied.index() < peers.end().index()) {
+            state.lineage = peers;
+        }
+        return same;
     }
 
     public void append(LogItem item) {
@@ -81,6 +110,7 @@ public final class ShardLog {
     /** Marks the next entry as applied, and returns it. */
     public LogItem applyNext() {
         LogItem item = state.unapplied.remove();
+        state.lineage = state.lineage.after(state.applied, item);
         state.applied = item.position();
         state.appliedMark = state.appliedMark.after(item);
         return item;
@@ -145,6 +175,6 @@ public final class ShardLog {
     }
 
     private void write(Encoder finished) {
-        writtenUpTo = wal.append(finished);
+        writtenUpTo = wal.append(finished, shard, state.tail());
     }
 }

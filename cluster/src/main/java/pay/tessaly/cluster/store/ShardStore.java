@@ -4,81 +4,136 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
 
 /** One replica's data. It is used on the replica's loop, and does its disk work elsewhere. */
 public final class ShardStore {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
+
     /**
      * A checkpoint is due after this many log segments, and up to as many again so that shards take turns. Several at
      * once would hold up the log's syncs.
      */
     private static final int CHECKPOINT_SEGMENTS = 7;
 
-    private static final int SCRUB_BYTES = 256 << 10;
+    /** The share of ticks at which a checkpoint that is merely wanted is taken, so that shards take turns then too. */
+    private static final double WANTED_CHANCE = 0.05;
 
     private final int shard;
-    private final Disk disk;
+    private final Storage storage;
     private final Wal wal;
     private final Loop loop;
     private final Jobs jobs;
     private final LogState state;
     private final ShardLog log;
-    private @Nullable Checkpoint found;
+    private final Scrubber scrubber;
+
+    /** Until it is loaded. */
+    private @Nullable CheckpointFile found;
+
+    private DamageCounts.@Nullable Part loss;
     private volatile @Nullable HistoryFile stored;
     private @Nullable History history;
     private long walPosition;
     private long checkpointedEnd;
-    private long scrubbedUpTo = HistoryFile.START;
     private double segmentsAllowed;
     private int imageBytes;
     private boolean saving;
+    private boolean wantsCheckpoint;
 
-    ShardStore(int shard, Disk disk, Wal wal, Loop loop, Jobs jobs, @Nullable Checkpoint found) {
+    ShardStore(int shard, Storage storage, Loop loop, Jobs jobs, Recovered recovered) {
         this.shard = shard;
-        this.disk = disk;
-        this.wal = wal;
+        this.storage = storage;
         this.loop = loop;
         this.jobs = jobs;
-        this.found = found;
-        state = found == null ? new LogState() : found.log();
+        wal = storage.wal();
+        found = recovered.saved();
+        state = recovered.log();
+        loss = recovered.loss();
+        wantsCheckpoint = recovered.behindDamage();
         log = new ShardLog(shard, wal, loop, state);
+        scrubber = new Scrubber(this::file, jobs, storage.damage());
     }
 
-    /** Gives the image to start from, which is empty for a new replica. */
-    public void load(Consumer<byte[]> then) {
-        Checkpoint start = found;
-        found = null;
-        long end = start == null ? HistoryFile.START : start.historyEnd();
-        Runnable open = () -> stored = new HistoryFile(disk, Storage.folderOf(shard), end);
+    /**
+     * Gives the image to start from, which is empty for a new replica. If the history is damaged, that is only once the
+     * {@link #scrubber} has been given the repair.
+     *
+     * @param known what stopped this replica a moment ago, if anything
+     */
+    public void load(@Nullable CorruptException known, Consumer<byte[]> then) {
+        Owner owner = storage.owner();
+        CheckpointFile start = found;
         if (start == null) {
-            jobs.run(
-                    open,
-                    () -> restartFrom(new Snapshot(LogPosition.EMPTY, QuorumMark.ALL_IN, end, new byte[0]), then));
+            Snapshot empty = new Snapshot(LogPosition.EMPTY, QuorumMark.ALL_IN, HistoryFile.START, new byte[0]);
+            jobs.run(() -> startEmpty(owner), () -> restartFrom(empty, then));
             return;
         }
+        long end = start.checkpoint().historyEnd();
         jobs.run(
                 () -> {
-                    open.run();
-                    file().indexUpTo(end);
+                    open(owner, start.plain());
+                    if (known != null && known.part() == CorruptException.Part.INDEX) {
+                        file().dropIndex(known.getMessage());
+                    }
                 },
                 () -> {
-                    saved(start.walPosition(), end);
-                    history = new History(file(), jobs, end);
-                    then.accept(start.image());
+                    saved(start.checkpoint().walPosition(), end);
+                    if (known == null || known.part() != CorruptException.Part.HISTORY) {
+                        prepare(start.checkpoint(), then);
+                    } else if (known.position() < end) {
+                        scrubber.awaitRepair(known, () -> prepare(start.checkpoint(), then));
+                    } else {
+                        LOG.error("{}; the log's replay writes that stretch again", known.getMessage());
+                        storage.damage().countFound(DamageCounts.Part.HISTORY);
+                        storage.damage().countRepaired(DamageCounts.Part.HISTORY);
+                        prepare(start.checkpoint(), then);
+                    }
                 });
+    }
+
+    /** A history that is there stays. Its records are those that a peer will send, and may be the last copy. */
+    private void startEmpty(Owner owner) {
+        storage.setAside(shard, "checkpoint");
+        storage.disk().delete(Storage.folderOf(shard) + "/index");
+        open(owner, owner.marksFiles() ? new HistoryChecksums.Plain(0, 0) : HistoryChecksums.Plain.ALL);
+        file().prepare(HistoryFile.START);
+    }
+
+    private void open(Owner owner, HistoryChecksums.Plain plain) {
+        HistoryChecksums checksums = new HistoryChecksums(owner.historyId(shard), plain);
+        stored = new HistoryFile(storage.disk(), Storage.folderOf(shard), checksums, storage.damage());
+    }
+
+    private void prepare(Checkpoint start, Consumer<byte[]> then) {
+        jobs.attempt(
+                () -> {
+                    file().prepare(start.historyEnd());
+                    return start.image();
+                },
+                image -> {
+                    found = null;
+                    history = new History(file(), jobs, start.historyEnd());
+                    then.accept(image);
+                },
+                damage -> scrubber.awaitRepair(damage, () -> prepare(start, then)));
     }
 
     /** Replaces the log and state with a peer's, whose history has been written here already. */
     public void restartFrom(Snapshot snapshot, Consumer<byte[]> then) {
         state.unapplied.clear();
+        state.committedIndex = 0;
         state.applied = snapshot.applied();
         state.appliedMark = snapshot.mark();
         log.raiseTerm(snapshot.applied().term());
-        save(snapshot, () -> {
+        save(snapshot, true, () -> {
+            wal.note(shard, state.tail());
             history = new History(file(), jobs, snapshot.historyEnd());
             then.accept(snapshot.image());
         });
@@ -92,6 +147,10 @@ public final class ShardStore {
         return requireNonNull(history);
     }
 
+    public Scrubber scrubber() {
+        return scrubber;
+    }
+
     public Snapshot snapshot(Encodable machine) {
         Encoder image = new Encoder(imageBytes + imageBytes / 4);
         machine.write(image);
@@ -100,27 +159,50 @@ public final class ShardStore {
     }
 
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
-    public void checkpointIfDue(Encodable machine) {
-        if (!saving && wal.segmentsSince(walPosition) >= segmentsAllowed) {
+    public void tick(Encodable machine) {
+        storage.lineages().put(shard, log.lineage());
+        if (loss != null && !log.hasLost() && state.filledSeat != 0) {
+            storage.damage().countRepaired(loss);
+            loss = null;
+        }
+        boolean wanted = (wantsCheckpoint && loss == null)
+                || (storage.owner().marksFiles() && file().plain().equals(HistoryChecksums.Plain.ALL));
+        if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
+            wantsCheckpoint = false;
             History current = requireNonNull(history);
             current.flush();
             current.startIndexing();
-            save(snapshot(machine), current::finishIndexing);
+            save(snapshot(machine), true, current::finishIndexing);
         }
     }
 
-    private void save(Snapshot snapshot, Runnable then) {
+    /** A replica that waits for a repair saves its old image with its whole log, or it would fill the node's disk. */
+    public void tickUnloaded() {
+        if (found != null && scrubber.isBlocking() && isCheckpointDue()) {
+            Checkpoint old = found.checkpoint();
+            save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), false, () -> {});
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        return !saving && wal.segmentsSince(walPosition) >= segmentsAllowed;
+    }
+
+    private void save(Snapshot snapshot, boolean indexes, Runnable then) {
         saving = true;
         long position = wal.end();
-        Encoder bytes = new Encoder(snapshot.image().length + 1024);
-        new Checkpoint(position, snapshot.historyEnd(), state, snapshot.image()).write(bytes);
+        Owner owner = storage.owner();
+        var draft = CheckpointFile.draft(new Checkpoint(position, snapshot.historyEnd(), state, snapshot.image()));
         jobs.run(
                 () -> {
-                    file().file.sync();
-                    Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
+                    file().sync();
+                    HistoryChecksums.Plain plain = owner.marksFiles() ? file().plainSoFar() : file().plain();
+                    draft.write(storage.disk(), shard, owner, plain);
+                    file().setPlain(plain);
                     wal.keep(shard, position);
-
-                    file().indexUpTo(snapshot.historyEnd());
+                    if (indexes) {
+                        file().indexUpTo(snapshot.historyEnd());
+                    }
                 },
                 () -> {
                     saved(position, snapshot.historyEnd());
@@ -135,22 +217,26 @@ public final class ShardStore {
         segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
     }
 
-    /** Checks one more stretch of the history, since damage to records that nobody reads would go unseen. */
     public void scrub() {
-        long from = scrubbedUpTo;
-        long upTo = checkpointedEnd;
-        if (from < upTo) {
-            jobs.get(
-                    () -> file().records(from, upTo, SCRUB_BYTES).length,
-                    bytes -> scrubbedUpTo = from + bytes < upTo ? from + bytes : HistoryFile.START);
-        }
+        scrubber.step(checkpointedEnd, () -> wantsCheckpoint = true);
     }
 
-    /** Whole records of the history for a peer; none if {@code from} is at or past the end. */
-    public void readHistory(long from, int maxBytes, Consumer<byte[]> then) {
-        requireNonNull(history).flush();
-        long end = archive().end();
-        jobs.get(() -> from < end ? file().records(from, end, maxBytes) : new byte[0], then);
+    /**
+     * Whole records of the history for a peer, even before this replica is loaded: it may be waiting for that peer's.
+     *
+     * @param then given none at or past the end, and null if no intact record starts there
+     */
+    public void readHistory(long from, int maxBytes, Consumer<byte @Nullable []> then) {
+        long end = history == null ? checkpointedEnd : startCopy();
+        if (from < HistoryFile.START || from >= end) {
+            then.accept(from == end || (history != null && from > end) ? new byte[0] : null);
+            return;
+        }
+        jobs.attempt(
+                () -> file().recordsIfAny(from, end, maxBytes), found -> then.accept(found.orElse(null)), damage -> {
+                    scrubber.report(damage);
+                    then.accept(null);
+                });
     }
 
     /** Where copying a peer's history can start. */
@@ -163,20 +249,26 @@ public final class ShardStore {
     public void writeHistory(long position, byte[] records, Runnable then) {
         jobs.run(
                 () -> {
-                    file().file.write(position, records, records.length);
-                    file().file.sync();
+                    file().write(position, records, records.length);
+                    file().sync();
                 },
                 then);
     }
 
-    public void delete() {
+    public void close() {
         jobs.stop(() -> {
             if (stored != null) {
                 stored.close();
             }
-            disk.delete(Storage.checkpointOf(shard));
-            disk.delete(Storage.folderOf(shard));
-            wal.release(shard);
+        });
+    }
+
+    /** After {@link #close}. */
+    public void delete() {
+        jobs.stop(() -> {
+            storage.disk().delete(Storage.checkpointOf(shard));
+            storage.disk().delete(Storage.folderOf(shard));
+            storage.forget(shard);
         });
     }
 

@@ -7,49 +7,90 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.View;
 
 /** Opens a node's data at start, and hands each shard its part. */
 public final class Storage {
-    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+    /** Files that couldn't be used go here, for an operator to look at. Nothing reads or deletes them. */
+    static final String SET_ASIDE = "set-aside";
+
     private static final String SHARDS = "shards";
 
     /** Below this, new work is refused, so that open work has room to finish. */
     private static final long RESERVE_BYTES = 512L << 20;
 
     private final Host host;
+    private final String node;
+    private final View view;
+    private final long foundClusterId;
     private final Wal wal;
-    private final Map<Integer, Checkpoint> recovered = new ConcurrentHashMap<>();
+    private final DamageCounts damage = new DamageCounts();
+    private final Map<Integer, Recovered> recovered = new ConcurrentHashMap<>();
+    private final Map<Integer, Lineage> lineages = new ConcurrentHashMap<>();
 
     /** One for each shard, for good, so that a replica's deletion comes before the next one's creation. */
     private final Map<Integer, Executor> workers = new ConcurrentHashMap<>();
 
-    public Storage(Host host, int segmentBytes) {
+    private final LogSummary.Copies summaries;
+    private final Executor summaryWriter;
+    private volatile LogSummary savedSummary;
+    private volatile boolean summarizing;
+
+    /** @throws IllegalArgumentException if the folder holds another cluster's shards. Nothing has been changed then */
+    public Storage(Host host, int segmentBytes, String node, View view) {
         this.host = host;
-        for (String name : host.disk().list(SHARDS)) {
-            int shard = Integer.parseInt(name);
-            Decoder in = Format.CHECKPOINT.read(host.disk(), checkpointOf(shard));
-            if (in == null) {
-                LOG.warn("shard {} has no intact checkpoint, so it will be copied from its peers", shard);
-                host.disk().delete(folderOf(shard));
-            } else {
-                recovered.put(shard, Checkpoint.read(in));
-            }
+        this.node = node;
+        this.view = view;
+        summaries = new LogSummary.Copies(host.disk());
+        summaryWriter = host.workers().get();
+        LogSummary summary = summaries.read();
+        List<Integer> shards =
+                host.disk().list(SHARDS).stream().map(Integer::valueOf).toList();
+        Recovery recovery = new Recovery(host.disk(), node, shards, summary, damage);
+        foundClusterId = recovery.clusterIds().stream().findFirst().orElse(View.NO_CLUSTER);
+        recovery.clusterIds().forEach(this::requireOwnCluster);
+
+        long end = recovery.logReader(owner()).recover(summary);
+        recovered.putAll(recovery.finish());
+        Segments segments = new Segments(host.disk(), segmentBytes);
+        segments.markDamaged(
+                recovery.firstGap(),
+                () -> damage.found(DamageCounts.Part.LOG) > damage.repaired(DamageCounts.Part.LOG));
+        wal = new Wal(segments, host.logWriter(), this::owner, end, Math.max(end, recovery.highestPosition()));
+        recovered.forEach(this::register);
+        savedSummary = wal.summary();
+        summaries.write(savedSummary);
+    }
+
+    private void register(int shard, Recovered replica) {
+        wal.note(shard, replica.log().tail());
+        lineages.put(shard, replica.log().committedLineage());
+        CheckpointFile saved = replica.saved();
+        if (saved != null) {
+            wal.keep(shard, saved.checkpoint().walPosition());
         }
-        List<Long> starts =
-                recovered.values().stream().map(Checkpoint::walPosition).toList();
-        wal = new Wal(host.disk(), host.logWriter(), segmentBytes, starts, (shard, position, record) -> {
-            Checkpoint checkpoint = recovered.get(shard);
-            if (checkpoint != null && position >= checkpoint.walPosition()) {
-                checkpoint.log().replay(record);
-            }
-        });
-        recovered.forEach((shard, checkpoint) -> wal.keep(shard, checkpoint.walPosition()));
+    }
+
+    /** The cluster that this folder belongs to, even if its placement is lost, or {@link View#NO_CLUSTER}. */
+    public long clusterId() {
+        return view.hasPlacement() ? view.clusterId() : foundClusterId;
+    }
+
+    private void requireOwnCluster(long found) {
+        if (found != View.NO_CLUSTER && found != clusterId()) {
+            throw new IllegalArgumentException(
+                    "the data folder holds shards of another cluster; give this node its own folder, or an empty one");
+        }
+    }
+
+    Owner owner() {
+        return new Owner(
+                clusterId(), node, view.hasPlacement() ? view.placement().featureLevel() : FeatureLevel.V0_2);
     }
 
     /** The shards that were found on disk and haven't been opened. */
@@ -57,15 +98,86 @@ public final class Storage {
         return new TreeSet<>(recovered.keySet());
     }
 
-    /** The store must be loaded before use. It is empty, unless the shard was found on disk at start. */
+    /** The store must be loaded before use. It is empty, unless the shard was found on disk. */
     public ShardStore open(int shard, Loop loop, Consumer<CorruptException> onCorrupt) {
-        Checkpoint checkpoint = recovered.remove(shard);
-        Jobs jobs = new Jobs(workers.computeIfAbsent(shard, _ -> host.workers().get()), loop, onCorrupt);
-        return new ShardStore(shard, host.disk(), wal, loop, jobs, checkpoint);
+        requireOwnCluster(foundClusterId);
+        Recovered found = recovered.remove(shard);
+        Jobs jobs = new Jobs(worker(shard), loop, onCorrupt);
+        return new ShardStore(shard, this, loop, jobs, found == null ? Recovered.nothing() : found);
+    }
+
+    /**
+     * Reads a replica that was closed from the disk again, as a restart would, since its state may be half changed.
+     *
+     * @param setAside whether to give up the copy, and start an empty one
+     * @param then runs on the loop, once {@link #open} will find the result
+     */
+    public void reopen(int shard, boolean setAside, Loop loop, Runnable then) {
+        LogSummary summary = wal.summary();
+        wal.whenDurable(summary.end(), worker(shard), () -> {
+            if (setAside) {
+                setAside(shard, "checkpoint");
+                setAside(shard, "history");
+                forget(shard);
+            } else {
+                Recovery recovery = new Recovery(host.disk(), node, List.of(shard), summary, damage);
+                recovery.logReader(owner()).reread(summary);
+                recovered.putAll(recovery.finish());
+            }
+            loop.execute(then);
+        });
+    }
+
+    void setAside(int shard, String file) {
+        if (host.disk().list(folderOf(shard)).contains(file)) {
+            host.disk()
+                    .rename(
+                            folderOf(shard) + '/' + file,
+                            "%s/shard-%d-%s-%d".formatted(SET_ASIDE, shard, file, wal.end()));
+        }
+    }
+
+    void forget(int shard) {
+        wal.release(shard);
+        lineages.remove(shard);
+    }
+
+    private Executor worker(int shard) {
+        return workers.computeIfAbsent(shard, _ -> host.workers().get());
+    }
+
+    /** Saves a {@link LogSummary} if the log has changed. One loop calls it, a few times a second at most. */
+    public void summarize() {
+        LogSummary summary = wal.summary();
+        if (!summarizing && !summary.equals(savedSummary)) {
+            summarizing = true;
+            wal.whenDurable(summary.end(), summaryWriter, () -> {
+                summaries.write(summary);
+                savedSummary = summary;
+                summarizing = false;
+            });
+        }
+    }
+
+    /** Of every shard on this disk, as of its last tick. For any thread. */
+    public Map<Integer, Lineage> lineages() {
+        return lineages;
+    }
+
+    public DamageCounts damage() {
+        return damage;
     }
 
     public boolean isNearlyFull() {
         return host.disk().freeBytes() < RESERVE_BYTES;
+    }
+
+    Disk disk() {
+        return host.disk();
+    }
+
+    Wal wal() {
+        return wal;
     }
 
     static String folderOf(int shard) {

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.base.FeatureLevel;
 
 /** The node's one write-ahead log, shared by all its shards so that one fsync serves them all. Any loop may append. */
 final class Wal {
@@ -22,12 +24,16 @@ final class Wal {
     private final Segments segments;
     private final Executor writer;
     private final int segmentBytes;
+    private final Supplier<Owner> owner;
 
     // Guarded by this.
     private final Map<Integer, Long> neededFrom = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<Run> unwritten = new ArrayList<>();
     private final ArrayDeque<Encoder> spares = new ArrayDeque<>();
+    private final Map<Integer, LogSummary.Tail> tails = new HashMap<>();
+    private FeatureLevel form = FeatureLevel.V0_2;
+    private long logId;
     private long lastRecordEnd;
     private long end;
     private boolean writing;
@@ -35,19 +41,36 @@ final class Wal {
     private volatile long durable;
 
     /**
-     * Reads the log, and goes on in a new segment.
+     * Goes on in a new segment.
      *
-     * @param checkpoints the position that each checkpoint names. The log may have lost its end, and such a position
+     * @param recoveredEnd where the log was found to end
+     * @param highestNamed the highest position that any file names. The log may have lost its end, and such a position
      *     must never be used again
      */
-    Wal(Disk disk, Executor writer, int segmentBytes, List<Long> checkpoints, Segments.Reader reader) {
+    Wal(Segments segments, Executor writer, Supplier<Owner> owner, long recoveredEnd, long highestNamed) {
+        this.segments = segments;
         this.writer = writer;
-        this.segmentBytes = segmentBytes;
-        segments = new Segments(disk, segmentBytes);
-        lastRecordEnd = segments.recover(segmentOf(checkpoints.stream().reduce(Long.MAX_VALUE, Math::min)), reader);
-        end = startOf(1
-                + Math.max(segments.last(), segmentOf(checkpoints.stream().reduce(0L, Math::max))));
+        this.owner = owner;
+        segmentBytes = segments.segmentBytes();
+        lastRecordEnd = recoveredEnd;
+        end = startOf(1 + Math.max(segments.last(), segmentOf(highestNamed)));
         durable = end;
+    }
+
+    /** Like {@link #append(Encoder)}, for a record that leaves its shard's log like this. */
+    synchronized long append(Encoder record, int shard, LogSummary.Tail tail) {
+        tails.put(shard, tail);
+        return append(record);
+    }
+
+    /** For a log that changed by a checkpoint, which is durable. */
+    synchronized void note(int shard, LogSummary.Tail tail) {
+        tails.put(shard, tail);
+    }
+
+    /** It is true once its end is durable. */
+    synchronized LogSummary summary() {
+        return new LogSummary(lastRecordEnd, new TreeMap<>(tails));
     }
 
     /** Appends a record that starts with its shard's number, and returns the position after it. */
@@ -55,15 +78,19 @@ final class Wal {
         if (offsetOf(end) >= segmentBytes) {
             end = startOf(segmentOf(end) + 1);
         }
-        if (offsetOf(end) == 0 || unwritten.isEmpty()) {
+        boolean followsSync = offsetOf(end) > 0 && unwritten.isEmpty();
+        if (offsetOf(end) == 0 || followsSync) {
             unwritten.add(
                     new Run(end, spares.isEmpty() ? new Encoder() : spares.pop().clear()));
         }
         Run run = unwritten.getLast();
         if (offsetOf(end) == 0) {
-            Segments.writeStart(segmentOf(end), lastRecordEnd, run.bytes);
+            form = owner.get().level();
+            logId = owner.get().logId();
+            run.bytes.raw(Format.LOG.header(form));
+            add(run, new Encoder().number(lastRecordEnd), false);
         }
-        Segments.writeRecord(segmentOf(end), record, run.bytes);
+        add(run, record, followsSync);
         end = run.position + run.bytes.size();
         lastRecordEnd = end;
         if (!writing) {
@@ -71,6 +98,10 @@ final class Wal {
             writer.execute(this::write);
         }
         return end;
+    }
+
+    private void add(Run run, Encoder record, boolean followsSync) {
+        run.bytes.checked(record, Owner.logSalt(form, logId, run.position + run.bytes.size(), followsSync));
     }
 
     int segmentBytes() {
@@ -106,6 +137,7 @@ final class Wal {
 
     synchronized void release(int shard) {
         neededFrom.remove(shard);
+        tails.remove(shard);
     }
 
     private synchronized long oldestNeeded() {

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +25,23 @@ class FileDiskTest {
 
         assertThatThrownBy(() -> disk.read("log")).isInstanceOf(UncheckedIOException.class);
         assertThatThrownBy(() -> disk.list("log")).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void onlyTheOwnerCanOpenOldOrNewFiles(@TempDir Path folder) throws IOException {
+        Path old = Files.createFile(Files.createDirectory(folder.resolve("log")).resolve("1"));
+        for (Path path : List.of(folder, old.getParent(), old)) {
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+
+        new FileDisk(folder).replace("shards/1/checkpoint", new byte[1]);
+
+        try (Stream<Path> all = Files.walk(folder)) {
+            assertThat(all)
+                    .hasSize(7)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
     }
 
     @Test

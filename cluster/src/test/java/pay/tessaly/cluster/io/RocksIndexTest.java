@@ -55,7 +55,7 @@ class RocksIndexTest {
 
     /** A crash while an index is being deleted leaves any of its files. */
     @Test
-    void anIndexThatLacksAFileIsWholeOrStartsAgain(@TempDir Path folder) throws Exception {
+    void anIndexThatLacksAFileIsWholeOrEmptyOrRefused(@TempDir Path folder) throws Exception {
         Path original = folder.resolve("original");
         Map<String, Long> positions = fill(original);
         FileDisk disk = new FileDisk(folder);
@@ -66,7 +66,13 @@ class RocksIndexTest {
                     Files.copy(original.resolve(name), copy.resolve(name));
                 }
                 harm(copy.resolve(victim), harm);
-                Disk.Index index = disk.openIndex(victim + "-" + harm);
+                Disk.Index index;
+                try {
+                    index = disk.openIndex(victim + "-" + harm);
+                } catch (CorruptException damage) {
+                    assertThat(damage.part()).isEqualTo(CorruptException.Part.INDEX);
+                    continue;
+                }
                 try {
                     boolean whole = index.coveredUpTo() == KEYS;
                     positions.forEach((key, position) -> assertThat(index.find(key))

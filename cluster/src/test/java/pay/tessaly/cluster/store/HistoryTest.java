@@ -5,29 +5,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 
 class HistoryTest {
+    private static final Jobs JOBS = new Jobs(Runnable::run, Runnable::run, _ -> {});
+    private static final HistoryChecksums.Plain SALTED = new HistoryChecksums.Plain(0, 0);
+
     private final List<Long> positions = new ArrayList<>();
 
     @TempDir
     Path folder;
 
+    private Disk disk;
     private HistoryFile stored;
     private History history;
 
     /** Each value holds what looks like a whole record, as a client's text might. */
-    @BeforeEach
-    void write() {
-        stored = new HistoryFile(new FileDisk(folder), "shard", HistoryFile.START);
-        history = new History(stored, new Jobs(Runnable::run, Runnable::run, _ -> {}), HistoryFile.START);
+    private void write(HistoryChecksums.Plain plain) {
+        disk = new FileDisk(folder);
+        stored = Logs.history(disk, plain);
+        history = new History(stored, JOBS, HistoryFile.START);
         for (int number = 0; number < 5; number++) {
             positions.add(history.append(
                     1,
@@ -42,8 +49,35 @@ class HistoryTest {
         stored.close();
     }
 
-    @Test
-    void noPositionInsideARecordIsTakenForDamage() {
+    static List<HistoryChecksums.Plain> forms() {
+        return List.of(HistoryChecksums.Plain.ALL, SALTED);
+    }
+
+    private void overwrite(long position, byte[] bytes) {
+        Disk.File file = disk.open("shard/history");
+        file.write(position, bytes, bytes.length);
+        file.close();
+    }
+
+    private byte[] storedRecord(int number) {
+        return Arrays.copyOfRange(
+                disk.read("shard/history"),
+                positions.get(number).intValue(),
+                positions.get(number + 1).intValue());
+    }
+
+    private void assertDamagedAt(int record, Runnable read) {
+        assertThatThrownBy(read::run)
+                .isInstanceOfSatisfying(
+                        CorruptException.class,
+                        damage -> assertThat(damage.position()).isEqualTo(positions.get(record)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("forms")
+    void noPositionInsideARecordIsTakenForDamage(HistoryChecksums.Plain form) {
+        write(form);
+
         for (long position = 1; position < history.end() + 5; position++) {
             assertThat(history.scan(position, _ -> true))
                     .as("from %d", position)
@@ -51,13 +85,58 @@ class HistoryTest {
         }
     }
 
-    @Test
-    void aDamagedRecordIsNeverServedOrTakenForAWrongPosition() {
-        stored.file.write(positions.get(2) + 8, new byte[] {'?'}, 1);
+    @ParameterizedTest
+    @MethodSource("forms")
+    void aDamagedRecordIsNeverServedOrTakenForAWrongPosition(HistoryChecksums.Plain form) {
+        write(form);
+        overwrite(positions.get(2) + 8, new byte[] {'?'});
 
         assertThat(history.find("key1").position()).isEqualTo(positions.get(1));
-        assertThatThrownBy(() -> history.find("key2")).isInstanceOf(CorruptException.class);
-        assertThatThrownBy(() -> history.scan(0, _ -> true)).isInstanceOf(CorruptException.class);
-        assertThatThrownBy(() -> history.scan(positions.get(2), _ -> true)).isInstanceOf(CorruptException.class);
+        assertDamagedAt(2, () -> history.find("key2"));
+        assertDamagedAt(2, () -> history.scan(0, _ -> true));
+        assertDamagedAt(2, () -> history.scan(positions.get(2), _ -> true));
+        assertDamagedAt(2, () -> history.scan(positions.get(2) + 3, _ -> true));
+    }
+
+    @Test
+    void anIntactRecordAtAnotherOffsetOrOfAnotherShardIsDamage() {
+        write(SALTED);
+        byte[] plain = stored.records(positions.get(2), positions.get(3), 0);
+        byte[] otherShards =
+                new HistoryChecksums(Logs.OWNER.historyId(2), SALTED).toStored(plain, plain.length, positions.get(2));
+
+        for (byte[] misplaced : List.of(storedRecord(1), otherShards, plain)) {
+            overwrite(positions.get(2), misplaced);
+            assertDamagedAt(2, () -> history.scan(0, _ -> true));
+        }
+        stored.write(positions.get(2), plain, plain.length);
+        assertThat(history.find("key2").position()).isEqualTo(positions.get(2));
+    }
+
+    @Test
+    void theScrubberTiesOldRecordsToTheirPlaceAndSurvivesATornRewrite() {
+        write(HistoryChecksums.Plain.ALL);
+        byte[] before = storedRecord(2);
+        stored.setPlain(stored.plainSoFar());
+        stored.write(positions.get(2), before, before.length);
+        overwrite(positions.get(2), Arrays.copyOf(before, 2));
+        List<String> told = new ArrayList<>();
+
+        new Scrubber(() -> stored, JOBS, new DamageCounts()).step(history.end(), () -> told.add("all salted"));
+
+        assertThat(told).containsExactly("all salted");
+        assertThat(history.scan(0, _ -> true)).isTrue();
+        overwrite(positions.get(2), before);
+        assertDamagedAt(2, () -> history.scan(0, _ -> true));
+    }
+
+    @Test
+    void aFileThatWasCutShortIsDamagedFromItsLastWholeRecord() {
+        write(SALTED);
+        Disk.File file = disk.open("shard/history");
+        file.truncate(positions.get(3) + 5);
+        file.close();
+
+        assertDamagedAt(3, () -> stored.prepare(history.end()));
     }
 }

@@ -1,15 +1,25 @@
 package pay.tessaly.cluster.store;
 
-import java.util.List;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 
 /** Raft logs for tests of other packages. */
 public final class Logs {
+    static final Owner OWNER = new Owner(7, "n1", FeatureLevel.LATEST);
+
     private Logs() {}
+
+    /** An empty history of shard 1. */
+    static HistoryFile history(Disk disk, HistoryChecksums.Plain plain) {
+        HistoryFile file =
+                new HistoryFile(disk, "shard", new HistoryChecksums(OWNER.historyId(1), plain), new DamageCounts());
+        file.prepare(HistoryFile.START);
+        return file;
+    }
 
     /** A log of this many entries of term 1, whose writes go nowhere. */
     public static ShardLog of(Disk disk, int entries) {
-        Wal wal = new Wal(disk, _ -> {}, 1 << 20, List.of(), (_, _, _) -> {});
+        Wal wal = new Wal(new Segments(disk, 1 << 20), _ -> {}, () -> OWNER, 0, 0);
         ShardLog log = new ShardLog(0, wal, Runnable::run, new LogState());
         grow(log, entries);
         return log;

@@ -10,8 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 
@@ -31,7 +33,9 @@ class WalTest {
     Path folder;
 
     private Disk disk;
+    private Owner owner = Logs.OWNER;
     private final List<Long> recovered = new ArrayList<>();
+    private final List<Long> gaps = new ArrayList<>();
 
     @BeforeEach
     void openDisk() {
@@ -39,14 +43,36 @@ class WalTest {
     }
 
     private Wal open(long neededFrom) {
+        return open(neededFrom, new LogSummary(0, Map.of()), Runnable::run);
+    }
+
+    private Wal open(long neededFrom, LogSummary summary, Executor writer) {
         recovered.clear();
-        Wal wal = new Wal(disk, Runnable::run, SEGMENT_BYTES, List.of(neededFrom), (_, position, record) -> {
-            if (position >= neededFrom) {
-                recovered.add(record.number());
-            }
-        });
+        gaps.clear();
+        long end = new LogReader(disk, owner.logId(), neededFrom, new LogReader.Listener() {
+                    @Override
+                    public void onRecord(int shard, long position, Decoder record) {
+                        if (position >= neededFrom) {
+                            recovered.add(record.number());
+                        }
+                    }
+
+                    @Override
+                    public void onGap(long from, long to) {
+                        gaps.add(from);
+                    }
+                })
+                .recover(summary);
+        Wal wal = new Wal(new Segments(disk, SEGMENT_BYTES), writer, () -> owner, end, Math.max(end, neededFrom));
         wal.keep(0, neededFrom);
         return wal;
+    }
+
+    private void flip(long position) throws IOException {
+        Path file = folder.resolve("log/" + Segments.segmentOf(position));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) Segments.offsetOf(position)] ^= 1;
+        Files.write(file, bytes);
     }
 
     private static void append(Wal wal, long from, long upTo) {
@@ -62,7 +88,7 @@ class WalTest {
     @Test
     void aRecordIsDurableOnlyOnceTheWriterHasRun() {
         ArrayDeque<Runnable> writer = new ArrayDeque<>();
-        Wal wal = new Wal(disk, writer::add, SEGMENT_BYTES, List.of(), (_, _, _) -> {});
+        Wal wal = open(0, null, writer::add);
         long end = wal.append(new Encoder().number(0));
         List<String> told = new ArrayList<>();
         wal.whenDurable(end, Runnable::run, () -> told.add("durable"));
@@ -83,44 +109,114 @@ class WalTest {
         append(open(checkpoint), RECORDS + 14, RECORDS + 15);
         open(checkpoint);
         assertThat(recovered).isEqualTo(numbers(RECORDS, RECORDS + 15));
+        assertThat(gaps).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"flip,1,0", "flip,2,14", "flip,2,50", "flip,3,99", "cut,2,0", "cut,2,60", "cut,5,70", "delete,2,0"})
-    void damageLeavesAPrefixThatCanBeAddedTo(String how, int segment, int offset) throws IOException {
-        append(open(0), 0, RECORDS);
+    @CsvSource({
+        "flip,1,0",
+        "flip,2,14",
+        "flip,2,50",
+        "flip,3,99",
+        "cut,2,0",
+        "cut,2,60",
+        "cut,5,70",
+        "delete,2,0",
+        "delete,5,0",
+        "copy,2,0"
+    })
+    void damageIsReportedAndCostsOnlyTheRecordsThatItTouches(String how, int segment, int offset) throws IOException {
+        Wal written = open(0);
+        append(written, 0, RECORDS);
         Path file = folder.resolve("log/" + segment);
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[offset] ^= 1;
-        Files.write(file, how.equals("cut") ? Arrays.copyOf(bytes, offset) : bytes);
-        if (how.equals("delete")) {
-            Files.delete(file);
+        switch (how) {
+            case "flip" -> flip(Segments.startOf(segment) + offset);
+            case "cut" -> Files.write(file, Arrays.copyOf(Files.readAllBytes(file), offset));
+            case "copy" -> Files.write(file, disk.read("log/1"));
+            default -> Files.delete(file);
         }
 
-        Wal wal = open(0);
-        int kept = recovered.size();
-        assertThat(recovered).hasSizeLessThan(RECORDS).isEqualTo(numbers(0, kept));
-        append(wal, kept, RECORDS);
+        Wal wal = open(0, written.summary(), Runnable::run);
+        List<Long> kept = new ArrayList<>(recovered);
+        assertThat(gaps).hasSize(1);
+        assertThat(kept).isSorted().hasSizeBetween(RECORDS - (how.equals("flip") ? 1 : 6), RECORDS);
+
+        append(wal, RECORDS, 2 * RECORDS);
         open(0);
-        assertThat(recovered).isEqualTo(numbers(0, RECORDS));
+        kept.addAll(numbers(RECORDS, 2 * RECORDS));
+        assertThat(recovered).isEqualTo(kept);
     }
 
     @Test
-    void aReplayNeverSplicesTwoLogs() {
-        List<byte[]> records = new ArrayList<>();
-        ShardLog log = new ShardLog(0, open(0), Runnable::run, new LogState());
+    void aHoleInTheLastWriteIsTornAndOneBeforeItIsDamage() throws IOException {
+        ArrayDeque<Runnable> writer = new ArrayDeque<>();
+        Wal wal = open(0, null, writer::add);
+        append(wal, 0, 1);
+        long inFirstWrite = wal.end() - 1;
+        writer.remove().run();
+        append(wal, 1, 2);
+        long inLastWrite = wal.end() - 1;
+        append(wal, 2, 4);
+        writer.remove().run();
+
+        flip(inLastWrite);
+        open(0);
+        assertThat(recovered).containsExactly(0L);
+        assertThat(gaps).isEmpty();
+
+        open(0, wal.summary(), Runnable::run);
+        assertThat(recovered).containsExactly(0L, 2L, 3L);
+        assertThat(gaps).hasSize(1);
+
+        flip(inLastWrite);
+        flip(inFirstWrite);
+        open(0);
+        assertThat(recovered).containsExactly(1L, 2L, 3L);
+        assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void aLogOfTheOldFormWithNoSummaryIsReadPastItsDamage() throws IOException {
+        owner = new Owner(7, "n1", FeatureLevel.V0_2);
+        append(open(0), 0, 5);
+        flip(Segments.startOf(1) + 40);
+        owner = Logs.OWNER;
+
+        open(0, null, Runnable::run);
+
+        assertThat(recovered).containsExactly(0L, 2L, 3L, 4L);
+        assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void aReplayNeverSplicesTwoLogsAndKnowsHowFarOneWent() throws IOException {
+        Wal wal = open(0);
+        ShardLog log = new ShardLog(0, wal, Runnable::run, new LogState());
         Logs.grow(log, 2);
         log.truncateFrom(2);
+        long truncation = wal.end() - 1;
         log.append(new LogItem(new LogPosition(2, 2), new byte[0]));
         log.append(new LogItem(new LogPosition(2, 3), new byte[0]));
-        new Wal(disk, Runnable::run, SEGMENT_BYTES, List.of(0L), (_, _, record) -> records.add(record.rest()));
+        long lastEntry = wal.end() - 1;
+        assertThat(replay(null).last()).isEqualTo(new LogPosition(2, 3));
 
-        LogState whole = new LogState();
-        LogState withHole = new LogState();
-        records.forEach(record -> whole.replay(new Decoder(record)));
-        Stream.of(0, 1, 4).forEach(number -> withHole.replay(new Decoder(records.get(number))));
-        assertThat(whole.last()).isEqualTo(new LogPosition(2, 3));
-        assertThat(withHole.last()).isEqualTo(new LogPosition(1, 2));
+        flip(truncation);
+        assertThat(replay(null).last()).isEqualTo(new LogPosition(1, 2));
+        assertThat(replay(null).lost).isEqualTo(new LogPosition(2, 3));
+
+        flip(truncation);
+        flip(lastEntry);
+        assertThat(replay(wal.summary()).last()).isEqualTo(new LogPosition(2, 2));
+        assertThat(replay(wal.summary()).lost).isEqualTo(new LogPosition(2, 3));
+    }
+
+    private LogState replay(LogSummary summary) {
+        LogState state = new LogState();
+        LogReplay replay = new LogReplay(summary);
+        replay.add(0, new Checkpoint(0, 0, state, new byte[0]));
+        new LogReader(disk, owner.logId(), 0, replay).recover(summary);
+        replay.finish();
+        return state;
     }
 
     @ParameterizedTest
@@ -137,7 +233,8 @@ class WalTest {
         assertThatThrownBy(() -> {
                     switch (format) {
                         case LOG -> open(0);
-                        case HISTORY -> new HistoryFile(disk, "shard", HistoryFile.START + 1).close();
+                        case HISTORY ->
+                            Logs.history(disk, HistoryChecksums.Plain.ALL).close();
                         default -> format.read(disk, file);
                     }
                 })

@@ -41,7 +41,9 @@ final class JournalCostBenchmark {
     }
 
     private void run(Path folder, int rounds) throws IOException {
-        HistoryFile file = new HistoryFile(new FileDisk(folder), "shard", HistoryFile.START);
+        var checksums = new HistoryChecksums(1, new HistoryChecksums.Plain(0, 0));
+        HistoryFile file = new HistoryFile(new FileDisk(folder), "shard", checksums, new DamageCounts());
+        file.prepare(HistoryFile.START);
         History history = new History(file, new Jobs(Runnable::run, Runnable::run, _ -> {}), HistoryFile.START);
         Ledger ledger = new Ledger(history);
         long postNs = 0;

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Disk;
@@ -79,10 +80,21 @@ public final class MemoryDisk implements Disk {
         return name;
     }
 
-    /** Whether it still holds something that {@link #flipBit} damaged. */
+    /** A wrong or misplaced write, or with zeros an unreadable sector. Returns false if the file has no such stretch. */
+    public boolean damage(String name, long position, byte[] bytes) {
+        MemoryFile file = files.get(name);
+        return file != null && file.damage((int) position, bytes);
+    }
+
+    /** Whether a file that is in use still holds damage. */
     public boolean isDamaged() {
-        return files.values().stream().anyMatch(MemoryFile::isDamaged)
+        return files.keySet().stream().anyMatch(name -> !name.startsWith("set-aside/") && isDamaged(name))
                 || indexes.values().stream().anyMatch(MemoryIndex::isDamaged);
+    }
+
+    public boolean isDamaged(String name) {
+        MemoryFile file = files.get(name);
+        return file != null && file.isDamaged();
     }
 
     /** A snapshot of the volume. */
@@ -161,6 +173,9 @@ public final class MemoryDisk implements Disk {
     public Index openIndex(String folder) {
         return indexes.computeIfAbsent(folder, _ -> new MemoryIndex()).opened();
     }
+
+    @Override
+    public void timeSyncs(LongConsumer observer) {}
 
     @Override
     public long freeBytes() {

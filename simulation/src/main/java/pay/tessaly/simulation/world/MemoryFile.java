@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,9 @@ final class MemoryFile {
     private final List<Change> unsynced = new ArrayList<>();
     private Content live = new Content();
     private Content durable = new Content();
-    private int firstFlipped = Integer.MAX_VALUE;
+
+    /** The damaged bytes that no synced write has covered since. */
+    private BitSet damaged = new BitSet();
 
     int size() {
         return live.size;
@@ -65,7 +68,11 @@ final class MemoryFile {
     }
 
     void sync() {
-        unsynced.forEach(durable::apply);
+        for (Change change : unsynced) {
+            durable.apply(change);
+            damaged.clear(
+                    change.position, change.bytes == null ? Integer.MAX_VALUE : change.position + change.bytes.length);
+        }
         unsynced.clear();
     }
 
@@ -94,12 +101,27 @@ final class MemoryFile {
             byte bit = (byte) (1 << time.random().nextInt(Byte.SIZE));
             live.bytes[position] ^= bit;
             durable.bytes[position] ^= bit;
-            firstFlipped = Math.min(firstFlipped, position);
+            damaged.set(position);
         }
     }
 
+    /** Puts these bytes in place of stored ones. Returns false if the file doesn't have that stretch yet. */
+    boolean damage(int position, byte[] bytes) {
+        if (position + bytes.length > Math.min(live.size, durable.size)) {
+            return false;
+        }
+        for (int at = 0; at < bytes.length; at++) {
+            if (durable.bytes[position + at] != bytes[at]) {
+                damaged.set(position + at);
+            }
+        }
+        live.apply(new Change(position, bytes));
+        durable.apply(new Change(position, bytes));
+        return true;
+    }
+
     boolean isDamaged() {
-        return firstFlipped < durable.size;
+        return !damaged.isEmpty();
     }
 
     /** What is durable now. */
@@ -107,7 +129,7 @@ final class MemoryFile {
         MemoryFile copy = new MemoryFile();
         copy.live = durable.copy();
         copy.durable = durable.copy();
-        copy.firstFlipped = firstFlipped;
+        copy.damaged = (BitSet) damaged.clone();
         return copy;
     }
 }

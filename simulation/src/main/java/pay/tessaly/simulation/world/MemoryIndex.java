@@ -20,7 +20,7 @@ final class MemoryIndex implements Disk.Index {
     public long find(String key) {
         Violation.unless(!closed, "a closed index is read, which would crash a real node");
         if (damaged && key.hashCode() % 3 == 0) {
-            throw new CorruptException("a block of the index fails its checksum");
+            throw CorruptException.inIndex("a block of the index fails its checksum");
         }
         return positions.getOrDefault(key, MISSING);
     }

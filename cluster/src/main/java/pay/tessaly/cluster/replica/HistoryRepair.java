@@ -1,0 +1,80 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.store.Records;
+import pay.tessaly.cluster.store.Scrubber;
+
+/** Fetches the damaged stretches of one replica's history from whichever peer has them, for as long as it takes. */
+final class HistoryRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
+    private static final long RETRY_MS = 250;
+
+    /** Peers that are starting, or repairing the same file, answer well within this. */
+    private static final long PATIENCE_MS = 10_000;
+
+    private final Lane lane;
+    private final String node;
+    private final int shard;
+    private final Scrubber scrubber;
+    private boolean fetching;
+    private boolean halted;
+    private long nextMs;
+    private long progressMs;
+
+    HistoryRepair(Lane lane, String node, int shard, Scrubber scrubber) {
+        this.lane = lane;
+        this.node = node;
+        this.shard = shard;
+        this.scrubber = scrubber;
+        nextMs = lane.loop().nowMs();
+        progressMs = nextMs;
+    }
+
+    void tick() {
+        List<Long> damaged = scrubber.damaged();
+        long nowMs = lane.loop().nowMs();
+        if (!scrubber.isBlocking()) {
+            progressMs = nowMs;
+        }
+        boolean wasHalted = halted;
+        halted = nowMs - progressMs > PATIENCE_MS;
+        if (halted && !wasHalted) {
+            LOG.error("""
+                    this replica of shard {} is halted: its history is damaged at byte {}, and no peer has sent that record. \
+                    Nothing is deleted, and it goes on asking. Start the shard's other nodes, or restore a backup""", shard, damaged);
+        }
+        if (!damaged.isEmpty() && !fetching && nowMs >= nextMs) {
+            fetch(damaged.get(lane.loop().random().nextInt(damaged.size())));
+        }
+    }
+
+    private void fetch(long position) {
+        Placement placement = lane.view().placement();
+        int slot = lane.loop().random().nextInt(Shard.SLOTS);
+        if (placement.shard(shard).node(slot).equals(node)) {
+            return;
+        }
+        fetching = true;
+        new RemoteReplica(lane.router(), shard, placement.address(shard, slot)).historyIfValid(position, records -> {
+            if (records == null || new Records(records, position).next() == null) {
+                fetching = false;
+                nextMs = lane.loop().nowMs() + RETRY_MS;
+                return;
+            }
+            scrubber.repair(position, records, () -> {
+                LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
+                fetching = false;
+                progressMs = lane.loop().nowMs();
+            });
+        });
+    }
+
+    boolean isHalted() {
+        return halted;
+    }
+}

@@ -1,0 +1,52 @@
+package pay.tessaly.cluster.store;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import pay.tessaly.base.Decoder;
+
+/**
+ * Looks at what {@link Encoder#checked} wrote, in place and without exceptions, so that damaged bytes can be searched. A
+ * stored checksum is the payload's, exclusive-or a salt that says where the record belongs.
+ */
+final class Frames {
+    static final int NONE = -1;
+
+    private Frames() {}
+
+    /** @param file a number for the file and whose it is */
+    static int salt(long file, long position) {
+        return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(file) + position);
+    }
+
+    /** Where a record that starts here would end, or {@link #NONE} if it is empty or would pass the limit. */
+    static int end(byte[] bytes, int start, int limit) {
+        long length = 0;
+        int at = start + Integer.BYTES;
+        for (int shift = 0; at < limit && shift < Integer.SIZE; shift += 7) {
+            length |= (bytes[at] & 0x7FL) << shift;
+            if (bytes[at++] >= 0) {
+                return length > 0 && length <= limit - at ? at + (int) length : NONE;
+            }
+        }
+        return NONE;
+    }
+
+    /** The only salt under which this record is intact. */
+    static int saltOf(byte[] bytes, int start, int end) {
+        int payload = end - payload(bytes, start, end).remaining();
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, payload, end - payload);
+        return ByteBuffer.wrap(bytes).getInt(start) ^ (int) checksum.getValue();
+    }
+
+    /** Adds a salt to a record's checksum, or takes it out again. */
+    static void toggle(byte[] bytes, int start, int salt) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        buffer.putInt(start, buffer.getInt(start) ^ salt);
+    }
+
+    static Decoder payload(byte[] bytes, int start, int end) {
+        return new Decoder(bytes, start + Integer.BYTES, end).nested();
+    }
+}
