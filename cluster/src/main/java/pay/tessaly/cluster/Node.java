@@ -22,11 +22,13 @@ import pay.tessaly.cluster.directory.Membership;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
 import pay.tessaly.cluster.route.Inbox;
 import pay.tessaly.cluster.route.Letter;
@@ -37,6 +39,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.service.VersionedService;
+import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.cluster.store.Storage;
 import pay.tessaly.cluster.survey.Survey;
 
@@ -48,12 +51,14 @@ public final class Node {
     private static final long DISK_CHECK_MS = 500;
 
     private final Member self;
+    private final Network network;
     private final View view = new View();
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
     private final Storage storage;
+    private final LineageCheck lineage;
     private final Membership membership;
     private final ClusterClock clock;
     private final Readiness readiness;
@@ -69,16 +74,11 @@ public final class Node {
     /** Reads the node's data. Nothing runs until {@link #start}. */
     public Node(NodeConfig config, Host host, Service.Factory services) {
         self = config.self();
+        network = host.network();
         clock = new ClusterClock(host.loops().getFirst(), view.health());
         for (Loop loop : host.loops().stream().map(clock::on).toList()) {
             int index = lanes.size();
-            Mail mail = new Mail(loop, view, (address, packet) -> {
-                if (address.equals(self.address())) {
-                    receive(address, packet);
-                } else {
-                    host.network().send(index, address, packet);
-                }
-            });
+            Mail mail = new Mail(loop, view, (address, packet) -> send(index, address, packet));
             Lane lane = new Lane(index, loop, mail, new Router(index, loop, mail, view), view);
             lanes.add(lane);
             inboxes.add(new Inbox(loop, lane.router(), (from, letter) -> deliver(lane, from, letter)));
@@ -87,6 +87,9 @@ public final class Node {
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         survey = new Survey(lanes.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes(), self.name(), view);
+        Loop first = lanes.getFirst().loop();
+        Mail unchecked = new Mail(first, view, (address, packet) -> network.send(0, address, packet));
+        lineage = new LineageCheck(first, unchecked, view, config, storage);
         Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
                 : new VersionedService(
@@ -100,6 +103,7 @@ public final class Node {
     public void start() {
         lanes.forEach(lane -> lane.loop().execute(replicas.get(lane.index())::start));
         Loop first = lanes.getFirst().loop();
+        first.execute(lineage::start);
         first.execute(membership::start);
         first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
     }
@@ -113,6 +117,7 @@ public final class Node {
     }
 
     private void place() {
+        lineage.onPlacement();
         Set<Integer> onDisk = storage.unopened();
         for (Shard shard : view.placement().shards()) {
             if (!laneOfShard.containsKey(shard.id()) && (shard.involves(self.name()) || onDisk.contains(shard.id()))) {
@@ -157,6 +162,14 @@ public final class Node {
         return shard.succession().indexOf(shard.slotOf(self.name()));
     }
 
+    private void send(int lane, String address, byte[] packet) {
+        if (address.equals(self.address())) {
+            receive(address, packet);
+        } else if (lineage.allows(address)) {
+            network.send(lane, address, packet);
+        }
+    }
+
     /** Takes a packet from the network, on any thread. */
     public void receive(String from, byte[] packet) {
         try {
@@ -169,19 +182,20 @@ public final class Node {
     private void sort(String from, byte[] packet) {
         Decoder in = new Decoder(packet);
         long theirs = in.number();
-        long ours = view.clusterId();
-        boolean bothPlaced = theirs != View.NO_CLUSTER && ours != View.NO_CLUSTER;
-        if (bothPlaced && theirs != ours) {
+        long ours = storage.clusterId();
+        if (theirs != View.NO_CLUSTER && ours != View.NO_CLUSTER && theirs != ours) {
             if (turnedAway.add(from)) {
                 LOG.warn("the node at {} belongs to another cluster, and is turned away", from);
             }
             return;
         }
+        boolean bothPlaced = theirs != View.NO_CLUSTER && view.hasPlacement();
         List<List<Letter>> byLane =
                 lanes.stream().<List<Letter>>map(_ -> new ArrayList<>()).toList();
         while (in.remaining() > 0) {
             Letter letter = Letter.read(in);
-            if (bothPlaced || letter.type() == Letter.Type.GOSSIP) {
+            if (letter.type() == Letter.Type.LINEAGE
+                    || ((bothPlaced || letter.type() == Letter.Type.GOSSIP) && lineage.allows(from))) {
                 byLane.get(laneOf(letter)).add(letter);
             }
         }
@@ -196,7 +210,7 @@ public final class Node {
 
     private int laneOf(Letter letter) {
         return switch (letter.type()) {
-            case GOSSIP, SURVEY -> 0;
+            case GOSSIP, SURVEY, LINEAGE -> 0;
             case ANSWER -> letter.target() % lanes.size();
             case WRITE, READ, FETCH, PEER -> laneOfShard.getOrDefault(letter.target(), 0);
         };
@@ -216,6 +230,7 @@ public final class Node {
         }
         switch (letter.type()) {
             case GOSSIP -> membership.receive(from, letter.body());
+            case LINEAGE -> lineage.receive(from, letter.body());
             case SURVEY -> survey.receive(from, letter.body());
             case ANSWER -> lane.router().onAnswer(from, letter.body());
             case WRITE, READ, FETCH, PEER -> replicas.get(lane.index()).deliver(from, letter);
@@ -224,7 +239,10 @@ public final class Node {
 
     /** Why this node shouldn't be sent requests, or empty if it should. */
     public String whyNotReady() {
-        return readiness.whyNot();
+        if (!view.hasPlacement() && storage.clusterId() != View.NO_CLUSTER && !turnedAway.isEmpty()) {
+            return "this node's data folder holds shards of another cluster; give it its own folder, or an empty one";
+        }
+        return lineage.whyRefused().isEmpty() ? readiness.whyNot() : lineage.whyRefused();
     }
 
     /** The oldest build that this node talks to. */
@@ -260,6 +278,10 @@ public final class Node {
 
     public Member self() {
         return self;
+    }
+
+    public DamageCounts damage() {
+        return storage.damage();
     }
 
     public Survey survey() {

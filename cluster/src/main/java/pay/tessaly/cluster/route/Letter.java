@@ -20,7 +20,9 @@ public record Letter(Type type, int target, Decoder body) {
         /** Between nodes, about the cluster itself. */
         GOSSIP,
         /** A question for every node, or its answer. */
-        SURVEY;
+        SURVEY,
+        /** Shows which history a node's data has. */
+        LINEAGE;
 
         static final List<Type> ALL = List.of(values());
     }

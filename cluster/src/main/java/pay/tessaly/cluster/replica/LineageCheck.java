@@ -1,0 +1,221 @@
+package pay.tessaly.cluster.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Letter;
+import pay.tessaly.cluster.route.Mail;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.store.Lineage;
+import pay.tessaly.cluster.store.Storage;
+
+/**
+ * Keeps a node apart from those whose data has the cluster's id but another history: a drill's copy, or a folder from
+ * before an accepted loss. Raft can't tell, since terms and indexes repeat in a copy, and nor can gossip, which follows
+ * the highest version.
+ *
+ * <p>A folder changes only while its node is down. So a node that starts from one passes no packet to or from the peers
+ * of its shards until each has compared {@link Lineage}s with it. Its placement may be a stranger's too, so it keeps away
+ * from all other nodes until one has a placement that is at least as new. It runs on lane 0.
+ */
+public final class LineageCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LineageCheck.class);
+    private static final long TICK_MS = 100;
+
+    /** An empty node believes any placement, so peers that could object get this long to do so. */
+    private static final long OBJECTIONS_MS = 2000;
+
+    private static final String REFUSAL = """
+            this node's data folder has another history than its peers': it is from a copy of the cluster that ran on its \
+            own, or from before a loss was accepted. Nothing in it is deleted. Give the node its own folder, or an empty one""";
+
+    private enum Verdict {
+        /** It has some of the same shards, and they agree. */
+        SAME,
+        NOTHING_IN_COMMON,
+        /** It has no placement. */
+        EMPTY,
+        STRANGER
+    }
+
+    /** @param conflict in an answer, whether the question conflicted with all that the answerer knows */
+    private record Proof(boolean isAnswer, long nonce, boolean conflict, long version, Map<Integer, Lineage> shards)
+            implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.flag(isAnswer).number(nonce).flag(conflict).number(version);
+            out.list(shards.entrySet(), (each, to) -> each.getValue().recent().write(to.number(each.getKey())));
+        }
+
+        static Proof read(Decoder in) {
+            return new Proof(
+                    in.flag(),
+                    in.number(),
+                    in.flag(),
+                    in.number(),
+                    in.list(from -> Map.entry(from.count(), Lineage.read(from))).stream()
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)));
+        }
+    }
+
+    private final Loop loop;
+    private final Mail mail;
+    private final View view;
+    private final NodeConfig config;
+    private final Map<Integer, Lineage> own;
+    private final Map<String, Verdict> verdicts = new ConcurrentHashMap<>();
+    private final Set<String> unansweredPeers = ConcurrentHashMap.newKeySet();
+    private final Set<String> toAsk = ConcurrentHashMap.newKeySet();
+    private final long nonce;
+    private final long startedMs;
+    private boolean awaitsPlacement;
+    private boolean toldOfRefusal;
+
+    /** Whether this folder may yet turn out to be the stranger. */
+    private boolean onProbation;
+
+    private volatile boolean placementIsOld = true;
+    private volatile boolean teachesEmptyNodes;
+    private volatile boolean refused;
+    private volatile boolean allowsAll = true;
+
+    /** @param mail sends even what {@link #allows} would hold back */
+    public LineageCheck(Loop loop, Mail mail, View view, NodeConfig config, Storage storage) {
+        this.loop = loop;
+        this.mail = mail;
+        this.view = view;
+        this.config = config;
+        own = storage.lineages();
+        nonce = loop.random().nextLong();
+        startedMs = loop.nowMs();
+        awaitsPlacement = view.hasPlacement() || !own.isEmpty();
+        onPlacement();
+    }
+
+    /** Before any replica follows it. Only the first counts, which a folder that lost its own gets from a peer. */
+    public void onPlacement() {
+        if (!awaitsPlacement || !view.hasPlacement()) {
+            return;
+        }
+        awaitsPlacement = false;
+        Placement placement = view.placement();
+        if (placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
+            placement.shards().stream()
+                    .filter(shard -> shard.involves(config.self().name()))
+                    .forEach(shard -> IntStream.range(0, Shard.SLOTS)
+                            .filter(slot ->
+                                    !shard.node(slot).equals(config.self().name()))
+                            .forEach(slot -> unansweredPeers.add(placement.address(shard.id(), slot))));
+            toAsk.addAll(unansweredPeers);
+            toAsk.addAll(config.seeds());
+            onProbation = true;
+            placementIsOld = false;
+            allowsAll = false;
+        }
+    }
+
+    public void start() {
+        tick();
+        loop.every(TICK_MS, this::tick);
+    }
+
+    /** Whether packets may pass to or from another node. If not, it is asked again. Any thread may call it. */
+    public boolean allows(String address) {
+        if (allowsAll || address.equals(config.self().address())) {
+            return true;
+        }
+        boolean allowed = !refused
+                && switch (verdicts.get(address)) {
+                    case null -> placementIsOld && !unansweredPeers.contains(address);
+                    case SAME -> true;
+                    case NOTHING_IN_COMMON -> placementIsOld;
+                    case EMPTY -> placementIsOld || teachesEmptyNodes;
+                    case STRANGER -> false;
+                };
+        if (!allowed) {
+            toAsk.add(address);
+        }
+        return allowed;
+    }
+
+    /** Empty unless this node's folder is the one that doesn't belong. */
+    public String whyRefused() {
+        return refused ? REFUSAL : "";
+    }
+
+    private void tick() {
+        if (allowsAll) {
+            return;
+        }
+        decide();
+        toAsk.remove(config.self().address());
+        for (String address : new TreeSet<>(toAsk)) {
+            toAsk.remove(address);
+            send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own)));
+        }
+    }
+
+    public void receive(String from, Decoder letter) {
+        Proof theirs = Proof.read(letter);
+        Map<Integer, Lineage> shared = new TreeMap<>(own);
+        shared.keySet().retainAll(theirs.shards.keySet());
+        boolean conflict = theirs.conflict
+                || shared.entrySet().stream()
+                        .anyMatch(each ->
+                                each.getValue().conflictsWith(requireNonNull(theirs.shards.get(each.getKey()))));
+        if (!theirs.isAnswer) {
+            send(from, new Proof(true, theirs.nonce, conflict, version(), shared));
+        } else if (theirs.nonce != nonce) {
+            return;
+        }
+        if (conflict) {
+            if (verdicts.put(from, Verdict.STRANGER) != Verdict.STRANGER) {
+                LOG.error("the node at {} has this cluster's id but another history, and is turned away", from);
+            }
+        } else if (theirs.isAnswer) {
+            Verdict unrelated = theirs.version == 0 ? Verdict.EMPTY : Verdict.NOTHING_IN_COMMON;
+            verdicts.put(from, shared.isEmpty() ? unrelated : Verdict.SAME);
+            unansweredPeers.remove(from);
+            placementIsOld = placementIsOld || theirs.version >= version();
+        }
+        decide();
+    }
+
+    private void decide() {
+        long strangers =
+                verdicts.values().stream().filter(Verdict.STRANGER::equals).count();
+        onProbation &= !verdicts.containsValue(Verdict.SAME)
+                && !(strangers == 0 && placementIsOld && unansweredPeers.isEmpty());
+        refused = onProbation && strangers > 0;
+        teachesEmptyNodes = strangers == 0 && (unansweredPeers.isEmpty() || loop.nowMs() - startedMs > OBJECTIONS_MS);
+        allowsAll = strangers == 0 && placementIsOld && unansweredPeers.isEmpty();
+        if (refused && !toldOfRefusal && (strangers > 1 || loop.nowMs() - startedMs > OBJECTIONS_MS)) {
+            toldOfRefusal = true;
+            LOG.error(REFUSAL);
+        }
+    }
+
+    private long version() {
+        return view.hasPlacement() ? view.placement().version() : 0;
+    }
+
+    private void send(String address, Proof proof) {
+        mail.send(address, Letter.Type.LINEAGE, 0, proof);
+    }
+}
