@@ -53,8 +53,15 @@ plant no-backup-hold restore backup/Cuts 'return !holdsUntilMs.isEmpty();' 'retu
 plant no-search-first restore recovery/Recovery 'hold(call, driver::start)' 'driver.start(call)'
 plant outwait-every-key resend recovery/Recovery 'Math.min(call.sinceMs(), backupAtMs)' 'Long.MIN_VALUE / 4'
 plant give-up-while-searching resend shard/CheckoutTenure 'recovery.isLookingUp(checkout)' false
-plant fail-unasked early-resend backup/ResentTransfers '!Restored.searchesFirst(exchange.placement())' true
-plant fail-while-held-up early-resend backup/ResentTransfers '!desk.seesAllSentBeforeItOpened()' false
+plant copy-acts-unpromoted promotion backup/RestoredSettings 'for (Intake kind : Intake.values())' 'for (Intake kind : new Intake[] {Intake.PAYOUTS, Intake.REFUNDS})'
+plant send-open-transfer promotion recovery/Recovery 'stage() != RecoveryStage.REPLAYING' true
+plant replay-unshown promotion backup/ResentTransfers 'if (!sighting.isOperation())' 'if (false)'
+plant pay-overstated promotion backup/RestoreRoutes 'lost.overstated().entrySet(),' 'lost.overstated().headMap("").entrySet(),'
+plant lose-late-fact promotion backup/LostPayments 'row.type().isLateFact()' false
+plant webhook-after-restore promotion events/WebhookSuspension '!isSuspended(webhook, placement) &&' ''
+plant lost-cursor promotion api/Cursor 'survives.test(this, point)' true
+plant fail-unasked early-resend backup/ResentTransfers 'verdict(answer) == Verdict.WOULD_FAIL) {' 'verdict(answer) == Verdict.WOULD_FAIL) { exchange.write(shard, transfer, then); } else if (false) {'
+plant fail-while-held-up early-resend backup/ResentTransfers 'RecoveryStatus.read(status).absenceIsProof()' true
 plant fail-unsearched early-resend backup/ResentTransfers 'requireUnpaid(sighting);' ''
 plant reversal-before-void faults gateway/Resolution 'driver.waitsForVoid(call.ref())' false
 plant no-undo-search restore recovery/Recovery 'if (signs.isEmpty())' 'if (true)'

@@ -2,6 +2,7 @@ package pay.tessaly.cli;
 
 import java.util.List;
 import pay.tessaly.cli.backup.BackupCommand;
+import pay.tessaly.cli.backup.PromoteCommand;
 import pay.tessaly.cli.backup.RecoverCommand;
 import pay.tessaly.cli.backup.RestoreCommand;
 import pay.tessaly.cli.bench.BenchCommand;
@@ -69,6 +70,7 @@ final class Commands {
                     IntakeCommand.Resume.class,
                     BackupCommand.class,
                     RestoreCommand.class,
+                    PromoteCommand.class,
                     RecoverCommand.class),
             new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class));
 

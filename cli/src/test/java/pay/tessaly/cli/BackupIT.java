@@ -57,6 +57,7 @@ class BackupIT {
             AdminClient kept = newKey(cluster, "kept");
             AdminClient leaked = newKey(cluster, "leaked");
             backUpUnderLoad(admin, url);
+            assertThat(admin.get("/metrics").text()).containsPattern("tpay_last_backup_timestamp_seconds 1");
             insist(admin, "DELETE", "/v1/keys/leaked", "");
             assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)
                             .path("status")
@@ -86,12 +87,14 @@ class BackupIT {
             assertThat(callBack(cluster)).isEqualTo(204);
             assertThat(admin.send("PUT", "/v1/sellers/s-0/payouts/again", PAYOUT)
                             .detail())
-                    .contains("paused");
+                    .contains("tpay promote");
+            assertThat(tpay(1, "recover", url)).contains("tpay promote");
+            assertThat(tpay(0, "promote", url)).contains("takes checkouts");
             assertThat(tpay(1, "resume", "payouts", url)).contains("tpay recover");
-            assertThat(tpay(0, "recover", url)).contains("Charged 1 payouts");
+            assertThat(tpay(0, "recover", url)).contains("1 lost payouts", "still paused");
             List<String> named = column(admin, "/v1/reconciliation/breaks?limit=1000&status=all", "breaks", _ -> true);
             assertThat(named).hasSizeGreaterThan(1);
-            assertThat(Stream.concat(named.stream(), booked(admin).stream()))
+            assertThat(Stream.concat(named.stream(), booked(admin).stream()).distinct())
                     .containsExactlyInAnyOrderElementsOf(moved);
 
             IntStream.range(0, checkouts.get()).parallel().forEach(number -> checkOut(admin, number));
@@ -206,7 +209,8 @@ class BackupIT {
         byte[] bytes = Files.readAllBytes(history);
         bytes[bytes.length - 1] ^= 1;
         Files.write(history, bytes);
-        assertThat(tpay(1, "restore", "backup", "--into=second")).contains("is damaged");
+        assertThat(tpay(1, "restore", "backup", "--into=second"))
+                .contains(folder.resolve("backup").relativize(history) + " isn't the file");
         assertThat(folder.resolve("second")).doesNotExist();
     }
 

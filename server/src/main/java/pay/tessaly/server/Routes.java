@@ -15,7 +15,7 @@ import pay.tessaly.server.api.PaymentRoutes;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.backup.BackupRoutes;
 import pay.tessaly.server.backup.ResentTransfers;
-import pay.tessaly.server.backup.Restored;
+import pay.tessaly.server.backup.RestoreRoutes;
 import pay.tessaly.server.console.ConsoleRoutes;
 import pay.tessaly.server.events.EventFeed;
 import pay.tessaly.server.events.WebhookRoutes;
@@ -44,7 +44,7 @@ final class Routes {
         routes.addAll(KeyRoutes.ALL);
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
-        routes.addAll(Restored.ROUTES);
+        routes.addAll(RestoreRoutes.ALL);
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.addAll(RunRoutes.ALL);

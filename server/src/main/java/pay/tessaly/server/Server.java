@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Settlements;
 import pay.tessaly.server.metrics.NodeMeters;
 import pay.tessaly.server.reconcile.ReconcileAnnex;
+import pay.tessaly.server.recovery.Standby;
 import pay.tessaly.server.shard.Kinds;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
@@ -40,6 +42,7 @@ public final class Server {
     private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
     private final Receiver.Factory receivers;
     private final Executor feedSorter;
+    private final Semaphore verifying = new Semaphore(1);
     private final NodeMeters meters;
     private final Node node;
     private final @Nullable GatewayWatch watch;
@@ -71,11 +74,12 @@ public final class Server {
                 config.node(),
                 host,
                 (lane, shard, archive) -> Kinds.create(
-                        lane, shard, archive, deskOf(lane), books -> annexes(lane, shard, archive, books)));
+                        lane, shard, archive, deskOf(lane), verifying, books -> annexes(lane, shard, archive, books)));
         watch = config.node().terms() instanceof GatewayTerms terms
                 ? new GatewayWatch(terms, node.lanes().getFirst(), endpoints.apply(0), config.gatewayKey()).start()
                 : null;
-        routes = Routes.of(config, node, meters, new ResentTransfers(this::deskOf), sandbox);
+        routes = Routes.of(
+                config, node, meters, new ResentTransfers(lane -> deskOf(lane).gateway()), sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 
@@ -108,7 +112,9 @@ public final class Server {
     }
 
     private List<HttpGateway.Endpoint> endpointsOf(Lane lane) {
-        List<HttpGateway.Endpoint> fresh = endpoints.apply(lane.index());
+        List<HttpGateway.Endpoint> fresh = endpoints.apply(lane.index()).stream()
+                .map(endpoint -> Standby.guard(lane, endpoint))
+                .toList();
         return watch == null
                 ? fresh
                 : IntStream.range(0, fresh.size())

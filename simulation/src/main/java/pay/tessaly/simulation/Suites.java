@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.EarlyResends;
+import pay.tessaly.simulation.backup.Promotion;
 import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
@@ -42,6 +43,12 @@ public final class Suites {
                             "resend",
                             time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(86_400_000),
                             world -> List.of(new Resends(world))),
+                    3),
+            new Listed(
+                    new Suite(
+                            "promotion",
+                            time -> Shape.small(time).withShards(2, 2).withFaultyMs(3000),
+                            world -> List.of(new Promotion(world))),
                     3),
             new Listed(
                     new Suite(

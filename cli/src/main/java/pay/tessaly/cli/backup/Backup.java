@@ -7,8 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -27,6 +25,9 @@ import pay.tessaly.server.backup.Manifest;
 /** Copies a running cluster into a folder. The folder is a backup only once it has its manifest, which comes last. */
 public final class Backup {
     static final String MANIFEST = "manifest";
+
+    /** Where the images wait for their histories, so that only a few are in memory at once. */
+    private static final String IMAGES = "images";
 
     private static final int MAX_TRIES = 12;
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -49,25 +50,44 @@ public final class Backup {
 
     public Manifest into(Path folder) throws IOException {
         requireNew(folder);
-        Map<Integer, byte[]> images = new ConcurrentHashMap<>();
-        // A leader that changes takes its image with it, so the images are fetched first and the slow histories after.
+        Disk disk = create(folder);
+        Manifest manifest;
+        try {
+            manifest = copyShards(disk);
+        } finally {
+            disk.delete(IMAGES);
+        }
+        Encoder bytes = new Encoder();
+        manifest.write(bytes);
+        Format.BACKUP.write(disk, MANIFEST, bytes.list(BackupFile.allIn(folder), BackupFile::write));
+        report(manifest);
+        return manifest;
+    }
+
+    /** A leader that changes takes its image with it, so the images are fetched first and the slow histories after. */
+    private Manifest copyShards(Disk disk) {
         Manifest manifest = retry(_ -> {
             Manifest cut = Manifest.read(new Decoder(fetch("POST", "/v1/backup")));
-            forEach(cut, part -> images.put(part.shard(), image(part)));
+            forEach(cut, part -> disk.replace(IMAGES + '/' + part.shard(), image(part)));
             return cut;
         });
-        Disk disk = create(folder);
         forEach(
                 manifest,
                 part -> new ShardFiles(disk, part.shard())
                         .write(
-                                requireNonNull(images.remove(part.shard())),
+                                requireNonNull(disk.read(IMAGES + '/' + part.shard())),
                                 part.taken().historyEnd(),
                                 history(part.shard())));
-        Encoder bytes = new Encoder();
-        manifest.write(bytes);
-        Format.BACKUP.write(disk, MANIFEST, bytes);
         return manifest;
+    }
+
+    /** The backup is good whatever comes of this. At worst, the alert about an old one fires. */
+    private void report(Manifest manifest) {
+        try {
+            retry(_ -> fetch("PUT", "/v1/backup/last?taken_at_ms=" + manifest.takenAtMs()));
+        } catch (CommandFailure e) {
+            System.err.println("The backup is complete, but the cluster couldn't be told so: " + e.getMessage());
+        }
     }
 
     static void requireNew(Path folder) {

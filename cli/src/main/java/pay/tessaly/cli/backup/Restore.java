@@ -17,9 +17,11 @@ import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.cluster.store.Snapshot;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.backup.Manifest;
-import pay.tessaly.server.backup.Restored;
+import pay.tessaly.server.backup.RestoredSettings;
 import pay.tessaly.server.shard.Kinds;
 
 /** Makes the data folders of a new cluster from a backup. It needs no running node. */
@@ -27,7 +29,7 @@ public final class Restore {
     private final Disk backup;
     private final Manifest manifest;
 
-    public Restore(Path folder) {
+    public Restore(Path folder) throws IOException {
         if (!Files.exists(folder.resolve(Backup.MANIFEST))) {
             throw new CommandFailure(folder + " is not a backup, or the backup didn't finish");
         }
@@ -37,6 +39,19 @@ public final class Restore {
             throw new CommandFailure("the backup's manifest is damaged");
         }
         manifest = Manifest.read(saved);
+        // A manifest of release 0.2 lists no files, and is held to its images and the lengths of its histories alone.
+        for (BackupFile file : saved.remaining() > 0 ? saved.list(BackupFile::read) : List.<BackupFile>of()) {
+            file.requireIn(folder);
+        }
+        manifest.parts().forEach(this::requireOwnImage);
+    }
+
+    private void requireOwnImage(Manifest.Part part) {
+        Snapshot saved = new ShardFiles(backup, part.shard()).snapshot();
+        if (saved.historyEnd() != part.taken().historyEnd() || !part.taken().describes(saved.image())) {
+            throw new CommandFailure(
+                    "the checkpoint of shard " + part.shard() + " is from another backup than the manifest");
+        }
     }
 
     public Manifest manifest() {
@@ -54,7 +69,7 @@ public final class Restore {
                         .map(node -> member(node.getKey(), node.getValue()))
                         .toList();
         long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE >> 12);
-        Refounding refounding = new Refounding(manifest.placement(), clusterId, members, Restored.settings(manifest));
+        Refounding refounding = new Refounding(manifest.placement(), clusterId, members, RestoredSettings.of(manifest));
         // Renamed at the end, so that no node is ever started from half of a restore.
         Path draft = folder.toAbsolutePath()
                 .normalize()

@@ -54,11 +54,11 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
         System.out.println("""
-                Stop every old node for good. Then start each node on its folder; don't run init.
-                Only TPAY_ADMIN_KEY works at first. Run `tpay keys reinstate` for each key that wasn't revoked since.
+                Start each node on its folder; don't run init. The cluster answers reads, and does nothing else yet.
+                Only TPAY_ADMIN_KEY works at first. Run `tpay keys reinstate` and `tpay webhooks reinstate` for those still good.
                 The gateway's callbacks are refused until `tpay rotate-webhook-secret` gives their present secret.
                 Payout holds are as they were at the backup, so repeat any later one.
-                Payouts and refunds start paused. Run `tpay recover` when the nodes are up.""");
+                To make it the live cluster, stop every old node for good, and run `tpay promote`.""");
         return 0;
     }
 }

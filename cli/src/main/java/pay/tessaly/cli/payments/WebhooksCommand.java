@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "webhooks", description = "Add, list and remove the addresses that are sent events.")
+@Command(name = "webhooks", description = "Add, list, remove and reinstate the addresses that are sent events.")
 public final class WebhooksCommand extends RemoteCommand {
     @Command(description = "Send events from now on to an address, or change a webhook. Prints its signing secret.")
     void add(
@@ -31,7 +31,17 @@ public final class WebhooksCommand extends RemoteCommand {
 
     @Command(description = "List the webhooks, and how their deliveries are going.")
     void list() throws InterruptedException {
-        output.list(remote().get("/v1/webhooks").path("webhooks"), "id", "url", "behind_bytes", "problem");
+        output.list(remote().get("/v1/webhooks").path("webhooks"), "id", "url", "behind_bytes", "suspended", "problem");
+    }
+
+    @Command(
+            description =
+                    "Send to webhooks again after a restore. Name only those that weren't removed after the backup.")
+    void reinstate(@Parameters(paramLabel = "ID", arity = "1..*", description = "The webhooks' ids.") List<String> ids)
+            throws InterruptedException {
+        for (String id : ids) {
+            output.say(remote().call("POST", path("/v1/webhooks/{}/reinstate", id)), "Reinstated " + id + ".");
+        }
     }
 
     @Command(description = "Stop sending to a webhook.")

@@ -51,13 +51,23 @@ public record ShardFiles(Disk disk, int shard, int seat) {
         Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
     }
 
-    /** @throws CorruptException if anything is missing or damaged */
-    public void copyTo(ShardFiles target) {
+    /** @throws CorruptException if the checkpoint is missing or damaged */
+    public Snapshot snapshot() {
+        Checkpoint checkpoint = checkpoint();
+        return new Snapshot(checkpoint.log().applied, QuorumMark.ALL_IN, checkpoint.historyEnd(), checkpoint.image());
+    }
+
+    private Checkpoint checkpoint() {
         Decoder saved = Format.CHECKPOINT.read(disk, Storage.checkpointOf(shard));
         if (saved == null) {
             throw new CorruptException(Storage.checkpointOf(shard) + " is missing or damaged");
         }
-        Checkpoint checkpoint = Checkpoint.read(saved);
+        return Checkpoint.read(saved);
+    }
+
+    /** @throws CorruptException if anything is missing or damaged */
+    public void copyTo(ShardFiles target) {
+        Checkpoint checkpoint = checkpoint();
         Disk.File file = disk.open(history());
         try {
             if (!Format.HISTORY.readHeader(new Decoder(file.read(0, (int) START)), history())) {

@@ -27,6 +27,10 @@ import pay.tessaly.money.saga.Verdict;
 /** Carries out runs on one shard. A step's payouts and its new place are one commit, so no seller is paid twice. */
 public final class Sweeps implements Encodable {
     private static final int MAX_STEP_ACCOUNTS = 4000;
+
+    /** An account in the archive may cost a read of the disk, so it counts as this many. */
+    private static final int COST_OF_ARCHIVED = 10;
+
     private static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
@@ -77,9 +81,10 @@ public final class Sweeps implements Encodable {
         List<SellerAccounts> accounts = accounts();
         int mostPending = sweep.pending.size() + step.maxPayouts();
         for (int left = MAX_STEP_ACCOUNTS;
-                left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending;
-                left--) {
-            examine(sweep, accounts.get(sweep.progress.examined++), nowMs, effects);
+                left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
+            SellerAccounts next = accounts.get(sweep.progress.examined++);
+            left -= next.isInMemory() ? 1 : COST_OF_ARCHIVED;
+            examine(sweep, next, nowMs, effects);
         }
         fileIfOver(sweep);
         return Verdict.OK;

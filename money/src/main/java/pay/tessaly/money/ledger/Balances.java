@@ -1,96 +1,90 @@
 package pay.tessaly.money.ledger;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.AbstractList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.HashRange;
+import pay.tessaly.base.FeatureLevel;
 
 /**
- * What one shard's entries add up to: for each seller, and for the shard. Sellers' accounts are rows in a few large
- * arrays. As objects they would cost a cache miss for each link, in every posting, checkpoint and collection.
+ * What one shard's entries add up to: for each seller, and for the shard. Sellers' accounts are numbered in the order
+ * that they were opened. The first are in memory, and any beyond a limit are in the archive.
  */
 public final class Balances implements Encodable {
-    private static final int ROWS_PER_PAGE = 256;
-    private static final int ABSENT = -1;
+    /** How many accounts a cluster keeps in memory, shared among its ledger shards. Replicas must agree on it. */
+    public static final int IN_MEMORY = 1_500_000;
 
-    /** Rows by the hash of their seller and currency. If a hash is taken, the next is used. */
-    private final Long2IntOpenHashMap rows = new Long2IntOpenHashMap();
+    static final int ROWS_PER_PAGE = 256;
 
-    private final List<long[]> pages = new ArrayList<>();
-
-    /** Each row's seller and currency, and where they end. */
-    private final Encoder names = new Encoder();
-
-    private final IntArrayList nameEnds = IntArrayList.of(0);
-    private final Encoder wanted = new Encoder();
+    private final AccountTable inMemory = new AccountTable();
+    private final ArchivedAccounts archived;
     private final Map<String, Totals> byCurrency = new TreeMap<>();
+    private final int maxInMemory;
+    private boolean mayArchive;
 
-    Balances() {
-        rows.defaultReturnValue(ABSENT);
+    Balances(Archive archive, int maxInMemory) {
+        archived = new ArchivedAccounts(archive);
+        this.maxInMemory = maxInMemory / ROWS_PER_PAGE * ROWS_PER_PAGE;
+    }
+
+    void upgrade(FeatureLevel level) {
+        mayArchive = level.atLeast(FeatureLevel.V0_3);
     }
 
     public @Nullable SellerAccounts find(String seller, String currency) {
-        int row = rows.get(hashOf(seller, currency));
-        return row == ABSENT ? null : view(row, seller, currency);
+        SellerAccounts accounts = inMemory.find(seller, currency);
+        return accounts != null ? accounts : archived.find(seller, currency);
     }
 
-    /** Adds an entry to its seller's accounts and to the shard's. */
+    SellerAccounts findOrOpen(String seller, String currency) {
+        SellerAccounts accounts = find(seller, currency);
+        if (accounts != null) {
+            return accounts;
+        }
+        // The archive's rows start on a page of their own.
+        boolean hasRoom = inMemory.size() < maxInMemory || inMemory.size() % ROWS_PER_PAGE != 0;
+        return !mayArchive || (hasRoom && archived.size() == 0)
+                ? inMemory.open(seller, currency)
+                : SellerAccounts.empty(seller, currency);
+    }
+
+    /** Adds an entry to its seller's accounts and to the shard's. {@link #save} must follow. */
     void post(SellerAccounts accounts, Entry entry, long position) {
         accounts.post(entry, position);
+        postTo(byCurrency, entry);
+    }
+
+    static void postTo(Map<String, Totals> byCurrency, Entry entry) {
         byCurrency
                 .computeIfAbsent(entry.currency(), _ -> Totals.ofAllAccounts())
                 .post(entry);
     }
 
-    SellerAccounts findOrOpen(String seller, String currency) {
-        long hash = hashOf(seller, currency);
-        int row = rows.get(hash);
-        if (row == ABSENT) {
-            row = rows.size();
-            rows.put(hash, row);
-            nameEnds.add(names.raw(wanted).size());
-            if (row % ROWS_PER_PAGE == 0) {
-                pages.add(new long[ROWS_PER_PAGE * SellerAccounts.WORDS]);
+    /** An earlier release kept every account in memory, so each posting also moves a page of any excess out. */
+    void save(SellerAccounts posted) {
+        if (!posted.isInMemory()) {
+            if (posted.entries() == 1) {
+                archived.open(size(), posted);
+            }
+            archived.save(posted);
+        }
+        if (mayArchive && inMemory.size() > maxInMemory) {
+            archived.adopt((inMemory.size() - 1) / ROWS_PER_PAGE, inMemory.removeLastPage());
+            if (inMemory.size() == maxInMemory) {
+                inMemory.trim();
             }
         }
-        return view(row, seller, currency);
     }
 
-    /** The hash that these accounts have, or would get. It leaves their name in {@link #wanted}. */
-    private long hashOf(String seller, String currency) {
-        wanted.clear().text(seller).text(currency);
-        long hash = HashRange.hash(seller) + 31L * currency.hashCode();
-        while (!isFreeOrWanted(rows.get(hash))) {
-            hash++;
-        }
-        return hash;
-    }
-
-    private boolean isFreeOrWanted(int row) {
-        return row == ABSENT
-                || Arrays.equals(
-                        names.array(),
-                        nameEnds.getInt(row),
-                        nameEnds.getInt(row + 1),
-                        wanted.array(),
-                        0,
-                        wanted.size());
-    }
-
-    private SellerAccounts view(int row, String seller, String currency) {
-        return new SellerAccounts(
-                seller, currency, pages.get(row / ROWS_PER_PAGE), row % ROWS_PER_PAGE * SellerAccounts.WORDS);
+    public int size() {
+        return inMemory.size() + archived.size();
     }
 
     /** One for each currency that the seller has used, in alphabetical order. */
@@ -105,13 +99,12 @@ public final class Balances implements Encodable {
         return new AbstractList<>() {
             @Override
             public SellerAccounts get(int row) {
-                Decoder name = new Decoder(names.array(), nameEnds.getInt(row), nameEnds.getInt(row + 1));
-                return view(row, name.text(), name.text());
+                return row < inMemory.size() ? inMemory.get(row) : archived.get(row, size());
             }
 
             @Override
             public int size() {
-                return rows.size();
+                return Balances.this.size();
             }
         };
     }
@@ -123,17 +116,17 @@ public final class Balances implements Encodable {
     @Override
     public void write(Encoder out) {
         Journal.writeTotals(byCurrency, out);
-        out.number(rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            int nameStart = nameEnds.getInt(row);
-            view(row, "", "").writeNumbers(out.raw(names.array(), nameStart, nameEnds.getInt(row + 1) - nameStart));
+        if (mayArchive) {
+            archived.write(out);
         }
+        inMemory.write(out);
     }
 
     void load(Decoder in) {
         Journal.addTotals(in, byCurrency);
-        for (int left = in.count(); left > 0; left--) {
-            findOrOpen(in.text(), in.text()).load(in);
+        if (mayArchive) {
+            archived.load(in);
         }
+        inMemory.load(in);
     }
 }

@@ -11,11 +11,12 @@ import pay.tessaly.money.saga.Stored;
 public final class Journal implements Encodable {
     private final Archive archive;
     private final Chain chain = new Chain();
-    private final Balances balances = new Balances();
+    private final Balances balances;
     private final Days days;
     private long lastPostedAtMs;
 
-    Journal(Archive archive) {
+    Journal(Archive archive, int accountsInMemory) {
+        balances = new Balances(archive, accountsInMemory);
         this.archive = archive;
         days = new Days(archive);
     }
@@ -40,6 +41,7 @@ public final class Journal implements Encodable {
         if (entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty()) {
             besideSales(entry.checkout()).add(out -> out.number(position));
         }
+        balances.save(accounts);
         return position;
     }
 

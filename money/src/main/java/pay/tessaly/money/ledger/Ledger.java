@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -33,11 +32,26 @@ public final class Ledger implements Book {
     /** For each checkout shard, the number of the last outbox entry that is posted. */
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
 
-    private Function<String, @Nullable String> breakOfForgotten = _ -> null;
+    private @Nullable Forgotten forgotten;
+
+    /** Knows the payouts that the gateway has paid and this shard lacks. */
+    public interface Forgotten {
+        /** The id of the break that shows it paid. However that was resolved, the money has left. */
+        @Nullable
+        String breakOf(String payoutKey);
+
+        /** Books the payout as the gateway has it, if it is one of these. */
+        @Nullable
+        Reply adopt(LedgerCommand.PayOut asked, long nowMs, Effects effects);
+    }
 
     public Ledger(Archive archive) {
+        this(archive, Balances.IN_MEMORY);
+    }
+
+    public Ledger(Archive archive, int accountsInMemory) {
         this.archive = archive;
-        journal = new Journal(archive);
+        journal = new Journal(archive, accountsInMemory);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
         finance = new Finance(archive, journal, this);
     }
@@ -77,19 +91,32 @@ public final class Ledger implements Book {
                     ? known
                     : Verdict.ID_REUSED;
         }
+        Reply adopted = !mayFail && forgotten != null && level.atLeast(FeatureLevel.V0_3)
+                ? forgotten.adopt(asked, nowMs, effects)
+                : null;
+        if (adopted != null) {
+            return adopted;
+        }
         Payout payout = begin(asked, nowMs, effects);
         // One that is final already has failed and changed nothing. That would be a lie if it was paid before a
         // restore.
-        String breakId = payout.isFinal() ? breakOfForgotten.apply(payout.key()) : null;
+        String breakId = payout.isFinal() && forgotten != null ? forgotten.breakOf(payout.key()) : null;
         if (breakId != null) {
             return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
         }
         return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
     }
 
-    /** @param breakOf gives, for a payout's key, the id of the break that shows it paid, or null */
-    public void findForgottenPayoutsWith(Function<String, @Nullable String> breakOf) {
-        breakOfForgotten = breakOf;
+    public void findForgottenPayoutsWith(Forgotten finder) {
+        forgotten = finder;
+    }
+
+    /** Books a payout that the gateway has made, whatever the balance. The id must be unused. */
+    public void bookPaid(LedgerCommand.PayOut made, String operation, long nowMs, Effects effects) {
+        Payout payout = new Payout(made.seller(), made.id(), made.currency(), made.amount(), nowMs);
+        payout.reserve(journal);
+        payout.settle(new Outcome(made.firstAttempt(), Outcome.Result.SUCCEEDED, operation), journal, nowMs, effects);
+        save(made, payout, effects);
     }
 
     /** The id must be unused. */
@@ -159,6 +186,7 @@ public final class Ledger implements Book {
     @Override
     public void upgrade(FeatureLevel next) {
         level = next;
+        journal.balances().upgrade(next);
     }
 
     @Override

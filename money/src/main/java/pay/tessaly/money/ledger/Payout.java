@@ -69,9 +69,13 @@ public final class Payout implements Saga {
             phase = Phase.INSUFFICIENT_FUNDS;
             return;
         }
+        reserve(journal);
+        forEachOpenCall(effects::opened);
+    }
+
+    void reserve(Journal journal) {
         journal.post(entry(EntryKind.PAYOUT_RESERVED, ""), createdAtMs);
         step.open(createdAtMs);
-        forEachOpenCall(effects::opened);
     }
 
     boolean settle(Outcome outcome, Journal journal, long nowMs, Effects effects) {

@@ -28,6 +28,11 @@ public final class SellerAccounts implements Encodable {
         return new SellerAccounts(seller, currency, new long[WORDS], 0);
     }
 
+    /** Otherwise it is a copy of a record in the archive. */
+    public boolean isInMemory() {
+        return words.length > WORDS;
+    }
+
     void post(Entry entry, long position) {
         totals().post(entry);
         words[start + ENTRIES]++;

@@ -1,31 +1,64 @@
 package pay.tessaly.money.reconcile;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
 
 /**
- * Finds the break of a payout that the gateway paid and the shard doesn't know, as after a restore. It is derived from
- * the breaks, each read once and only when a payout would fail, so every replica gives the same answer.
+ * The payouts that the gateway paid and the shard doesn't know, as after a restore. It is derived from the breaks, each
+ * read once and only when a payout needs it, so every replica gives the same answer.
  */
-final class ForgottenPayouts {
+final class ForgottenPayouts implements Ledger.Forgotten {
     private static final int BREAKS_PER_PAGE = 1000;
 
-    private final Breaks breaks;
-    private final Map<String, String> breakByPayout = new HashMap<>();
+    private final Ledger ledger;
+    private final Reconciliation reconciliation;
+    private final Map<String, Break> breakByPayout = new HashMap<>();
+    private final Map<String, List<Movement>> returnsByPayout = new HashMap<>();
     private int readUpTo;
 
-    ForgottenPayouts(Breaks breaks) {
-        this.breaks = breaks;
+    ForgottenPayouts(Ledger ledger, Reconciliation reconciliation) {
+        this.ledger = ledger;
+        this.reconciliation = reconciliation;
     }
 
-    /** The break's id. However it was resolved, the money has left. */
-    @Nullable
-    String breakOf(String payoutKey) {
+    @Override
+    public @Nullable String breakOf(String payoutKey) {
+        Break found = find(payoutKey);
+        return found == null ? null : found.id();
+    }
+
+    /** Its returns are booked in the same step, so it never reads as paid. The breaks close when these records are matched. */
+    @Override
+    public @Nullable Reply adopt(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+        String key = Saga.key(asked.seller(), asked.id());
+        Break found = find(key);
+        if (found == null) {
+            return null;
+        }
+        Movement row = found.difference().either();
+        if (row.amount() != asked.amount() || !row.currency().equals(asked.currency())) {
+            return Verdict.ID_REUSED;
+        }
+        ledger.bookPaid(asked, row.id(), nowMs, effects);
+        for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
+            reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);
+        }
+        return ledger.find(key);
+    }
+
+    private @Nullable Break find(String payoutKey) {
         for (int before = -1; before < readUpTo; ) {
             before = readUpTo;
-            breaks.list(readUpTo, false, BREAKS_PER_PAGE).forEach(this::note);
+            reconciliation.breaks().list(readUpTo, false, BREAKS_PER_PAGE).forEach(this::note);
         }
         return breakByPayout.get(payoutKey);
     }
@@ -33,12 +66,18 @@ final class ForgottenPayouts {
     private void note(Break found) {
         readUpTo = found.number();
         Difference difference = found.difference();
-        if (difference.cause() == Difference.Cause.MISSING_IN_LEDGER
-                && difference.either().type() == Movement.Type.PAYOUT
-                && !difference.seller().isEmpty()) {
-            // It has a seller only if the reference is this cluster's, which ends with the id and the attempt.
-            String[] parts = difference.reference().split(":", -1);
-            breakByPayout.putIfAbsent(Saga.key(difference.seller(), parts[parts.length - 2]), found.id());
+        if (difference.cause() != Difference.Cause.MISSING_IN_LEDGER
+                || difference.seller().isEmpty()) {
+            return;
+        }
+        // It has a seller only if the reference is this cluster's, which ends with the id and the attempt.
+        String[] parts = difference.reference().split(":", -1);
+        String key = Saga.key(difference.seller(), parts[parts.length - 2]);
+        switch (difference.either().type()) {
+            case PAYOUT -> breakByPayout.putIfAbsent(key, found);
+            case PAYOUT_RETURN ->
+                returnsByPayout.computeIfAbsent(key, _ -> new ArrayList<>()).add(difference.either());
+            default -> {}
         }
     }
 }

@@ -47,7 +47,7 @@ public final class Reconciliation implements Encodable {
             checkouts.shard().clawbacks().keepExcessIn(breaks::restate);
         }
         if (books instanceof PayoutBooks payouts) {
-            payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(breaks)::breakOf);
+            payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(payouts.shard(), this));
         }
     }
 

@@ -18,6 +18,8 @@ public final class Stored {
     public static final int DAY_TOTALS = 22;
     public static final int TRAIL_LINK = 23;
     public static final int FILED = 24;
+    public static final int SELLER_ACCOUNTS = 30;
+    public static final int ACCOUNT_NAMES = 31;
 
     private Stored() {}
 }

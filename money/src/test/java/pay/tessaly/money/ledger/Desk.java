@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
@@ -32,9 +34,19 @@ public final class Desk implements Archive, Effects {
     private long end = 1;
     private @Nullable Ledger ledger;
 
+    private final int accountsInMemory;
+
+    public Desk() {
+        this(Balances.IN_MEMORY);
+    }
+
+    Desk(int accountsInMemory) {
+        this.accountsInMemory = accountsInMemory;
+    }
+
     public Ledger ledger() {
         if (ledger == null) {
-            ledger = new Ledger(this);
+            ledger = new Ledger(this, accountsInMemory);
         }
         return ledger;
     }
@@ -42,9 +54,31 @@ public final class Desk implements Archive, Effects {
     /** Goes on from the ledger's binary form, as after a crash. */
     public void restart() {
         byte[] image = ledger().toBytes();
+        FeatureLevel level = ledger().level();
         ledger = null;
+        ledger().upgrade(level);
         ledger().load(new Decoder(image));
         assertThat(ledger().toBytes()).isEqualTo(image);
+    }
+
+    /** The ledger's binary form, as a shard's image starts. */
+    byte[] image() {
+        Encoder out = new Encoder();
+        ledger().level().writeMark(out);
+        ledger().write(out);
+        return out.toBytes();
+    }
+
+    /** Takes a check through all its passes. */
+    JournalCheck run(JournalCheck check) {
+        do {
+            records.keySet().forEach(position -> check.add(read(position)));
+            boolean done = false;
+            while (!done) {
+                done = check.compareState(2);
+            }
+        } while (check.startNextPass());
+        return check;
     }
 
     public long sell(String seller, String currency, String checkout, Split split) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
@@ -54,8 +55,27 @@ class ForgottenPayoutTest {
         assertRefused("p", "b7-1");
     }
 
+    @Test
+    void aRecoveryBooksItUncoveredAndWithItsReturn() {
+        desk.ledger().upgrade(FeatureLevel.V0_3);
+        forget("p");
+        forget("p", new Movement("back", Movement.Type.PAYOUT_RETURN, "USD", 30, "op-p"));
+
+        assertThat(desk.apply(new LedgerCommand.PayOut("s", "p", "USD", 99).unlessItFails()))
+                .isEqualTo(Verdict.ID_REUSED);
+        Payout booked = (Payout) desk.apply(new LedgerCommand.PayOut("s", "p", "USD", 100).unlessItFails());
+
+        assertThat(booked.phase()).isEqualTo(Payout.Phase.RETURNED);
+        assertThat(desk.ledger().journal().sellerTotals("s", "USD").balance(Account.PAYABLE))
+                .isEqualTo(-70);
+        assertThat(desk.calls).isEmpty();
+    }
+
     private void forget(String id) {
-        Movement row = new Movement("op-" + id, Movement.Type.PAYOUT, "USD", 100, "");
+        forget(id, new Movement("op-" + id, Movement.Type.PAYOUT, "USD", 100, ""));
+    }
+
+    private void forget(String id, Movement row) {
         Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s");
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
     }

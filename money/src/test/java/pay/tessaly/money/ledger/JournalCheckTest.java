@@ -26,12 +26,8 @@ class JournalCheckTest {
     }
 
     private JournalCheck check(byte[] image) {
-        JournalCheck check = new JournalCheck(image, Set.of(2L));
-        desk.records.keySet().forEach(position -> check.add(desk.read(position)));
-        boolean done = false;
-        while (!done) {
-            done = check.compareState(2);
-        }
+        JournalCheck check = new JournalCheck(image, Set.of(2L), Long.MAX_VALUE);
+        desk.run(check);
         return check;
     }
 

@@ -10,11 +10,11 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.server.access.CallbackSecrets;
-import pay.tessaly.server.backup.Restored;
 import pay.tessaly.server.gateway.GatewayOperation;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Sighting;
 import pay.tessaly.server.reconcile.ReconcileAnnex;
+import pay.tessaly.server.recovery.RecoveryStage;
 import pay.tessaly.server.shard.Kinds;
 import tools.jackson.core.JacksonException;
 
@@ -41,8 +41,9 @@ public record CallbackRoute(CallbackSecrets secrets) {
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),
                     ReconcileAnnex.addressed(new ReconcileCommand.TakeBack(parse(operation::movement), ref)),
                     _ -> exchange.respond(TAKEN));
-        } else if (Restored.searchesFirst(exchange.placement())) {
-            // It may be the old cluster's, and would settle a call before the searches that must come first.
+        } else if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
+                && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
+            // Without its fingerprint it is logged unasked, and might settle a call that waits for a search.
             exchange.respond(TAKEN);
         } else if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
             exchange.write(

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.server.backup.Restored;
+import pay.tessaly.server.backup.RestoredSettings;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Intake;
 
@@ -24,17 +24,20 @@ public final class IntakeRoutes {
                 .filter(each -> Json.name(each).equals(exchange.target().segment(3)))
                 .findFirst()
                 .orElseThrow(() -> Problem.invalid("kind", "must be checkouts, refunds or payouts"));
-        if (!Restored.guards(exchange.placement(), kind)) {
-            change(exchange, kind, paused);
+        if (!RestoredSettings.pauses(exchange.placement(), kind)) {
+            change(exchange, kind, paused ? "yes" : "", paused);
         } else if (paused) {
-            show(exchange);
+            change(exchange, kind, RestoredSettings.pause(true), true);
         } else {
-            Restored.whenSafeToResume(exchange, kind, () -> change(exchange, kind, false));
+            throw new Problem(
+                    409,
+                    "not_reconciled",
+                    "the cluster was restored; run `tpay " + (kind == Intake.CHECKOUTS ? "promote`" : "recover`"));
         }
     }
 
-    private static void change(Exchange exchange, Intake kind, boolean paused) {
-        exchange.configure(kind.setting(), paused ? "yes" : "", () -> {
+    private static void change(Exchange exchange, Intake kind, String value, boolean paused) {
+        exchange.configure(kind.setting(), value, () -> {
             LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
             show(exchange);
         });

@@ -44,7 +44,7 @@ public final class JournalExport {
         this.exchange = exchange;
         Target target = exchange.target();
         List<Shard> shards = exchange.placement().shards(Kinds.LEDGER);
-        Cursor cursor = Cursor.parse(target.parameter("after"), shards.size());
+        Cursor cursor = Cursor.ofFeed(exchange, shards);
         int parts = target.whole("parts", 1, MAX_LIMIT, 1);
         int part = target.whole("part", 0, parts - 1, 0);
         limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
@@ -100,7 +100,7 @@ public final class JournalExport {
                 return;
             }
         }
-        json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text());
+        json.writeEndArray().writeStringProperty("next", new Cursor(turn, positions).text(exchange.placement()));
         json.writeBooleanProperty("more", more).writeEndObject().close();
         exchange.respond(new Response(200, Headers.JSON, body.toByteArray()));
     }

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.replica.RemoteReplica;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
 import pay.tessaly.server.api.Route;
+import pay.tessaly.server.metrics.LastBackup;
 import pay.tessaly.server.shard.Kinds;
 import pay.tessaly.server.shard.Query;
 
@@ -20,6 +21,7 @@ public final class BackupRoutes {
 
     public static final List<Route> ALL = List.of(
             new Route("POST", "/v1/backup", Route.Access.ADMIN, BackupRoutes::cut),
+            new Route("PUT", "/v1/backup/last", Route.Access.ADMIN, BackupRoutes::noteLast),
             new Route("GET", "/v1/backup/{shard}/image", Route.Access.ADMIN, BackupRoutes::image),
             new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history));
 
@@ -67,6 +69,14 @@ public final class BackupRoutes {
         if (shards.isEmpty()) {
             then.run();
         }
+    }
+
+    /** Only the command knows that a backup was written to its end. */
+    private static void noteLast(Exchange exchange) {
+        exchange.configure(
+                LastBackup.SETTING,
+                Long.toString(number(exchange, "taken_at_ms")),
+                () -> answer(exchange, new byte[0]));
     }
 
     private static void image(Exchange exchange) {

@@ -6,24 +6,81 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Transfer;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.api.Exchange;
 import pay.tessaly.server.api.Problem;
-import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.Gateway;
 import pay.tessaly.server.gateway.Sighting;
+import pay.tessaly.server.recovery.RecoveryQuery;
+import pay.tessaly.server.recovery.RecoveryStage;
+import pay.tessaly.server.recovery.RecoveryStatus;
+import pay.tessaly.server.shard.Query;
 
 /**
- * Keeps a restored cluster from saving as failed a refund or payout that the gateway made after the backup. The books
- * can't tell, so a failure is saved only once the gateway has shown that no money moved.
+ * Takes the requests for refunds and payouts, which a restored cluster's books can't judge. One that they would allow may
+ * have failed in the lost history and been made under another id, and one that they would fail may have been made.
  */
-public record ResentTransfers(Function<Lane, GatewayDesk> desks) {
+public record ResentTransfers(Function<Lane, Gateway> gateways) {
     /** Like {@link Exchange#write}. */
     public void write(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
-        if (!Restored.searchesFirst(exchange.placement())) {
-            exchange.write(shard, transfer, then);
-            return;
+        Runnable asNew = () -> exchange.write(shard, transfer, then);
+        switch (RecoveryStage.of(exchange.placement())) {
+            case LIVE -> asNew.run();
+            case STANDBY ->
+                ifUnknown(exchange, shard, transfer, asNew, () -> {
+                    throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
+                });
+            case REPLAYING ->
+                ifUnknown(exchange, shard, transfer, asNew, () -> replay(exchange, shard, transfer, then));
+            case SEARCHING ->
+                writeUnlessItFails(
+                        exchange,
+                        shard,
+                        transfer,
+                        then,
+                        () -> search(exchange, shard, transfer, sighting -> {
+                            requireUnpaid(sighting);
+                            asNew.run();
+                        }));
         }
+    }
+
+    /** Only what the gateway shows is booked. The refusal is final, or a client's retries would make it after the resume. */
+    private void replay(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
+        Problem neverMade = new Problem(
+                409,
+                "never_made",
+                "the gateway didn't make this before the restore, and new ones wait for `tpay recover --resume`");
+        search(exchange, shard, transfer, sighting -> {
+            if (!sighting.isOperation()) {
+                throw neverMade;
+            }
+            writeUnlessItFails(exchange, shard, transfer, then, () -> {
+                requireUnpaid(sighting);
+                throw neverMade;
+            });
+        });
+    }
+
+    private static void ifUnknown(
+            Exchange exchange, Shard shard, Transfer transfer, Runnable ifKnown, Runnable ifUnknown) {
+        OperationRef ref = transfer.firstAttempt();
+        var query = new Query.Find(Saga.key(ref.owner(), ref.part()), Query.Until.NOW, 0);
+        exchange.lane()
+                .router()
+                .read(
+                        shard.id(),
+                        query,
+                        0,
+                        answer ->
+                                exchange.run(() -> (verdict(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));
+    }
+
+    private static void writeUnlessItFails(
+            Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then, Runnable ifItFails) {
         exchange.lane()
                 .router()
                 .write(
@@ -31,40 +88,41 @@ public record ResentTransfers(Function<Lane, GatewayDesk> desks) {
                         transfer.unlessItFails(),
                         ok -> verdict(ok) != Verdict.OK,
                         answer -> exchange.run(() -> {
-                            if (answer instanceof Answer.Ok ok && verdict(ok) == Verdict.WOULD_FAIL) {
-                                whenUnpaid(exchange, transfer, () -> exchange.write(shard, transfer, then));
+                            if (verdict(answer) == Verdict.WOULD_FAIL) {
+                                ifItFails.run();
                             } else {
                                 then.accept(Exchange.open(answer));
                             }
                         }));
     }
 
-    private static Verdict verdict(Answer.Ok ok) {
-        return ok.body().choice(Verdict.ALL);
+    private static Verdict verdict(Answer answer) {
+        return Exchange.body(answer).choice(Verdict.ALL);
     }
 
-    private void whenUnpaid(Exchange exchange, Transfer transfer, Runnable then) {
-        GatewayDesk desk = desks.apply(exchange.lane());
-        if (!desk.seesAllSentBeforeItOpened()) {
-            throw Problem.unavailable("the cluster was restored, and can't yet be sure that this wasn't paid before");
-        }
-        desk.gateway()
-                .searchAny(
-                        transfer.firstAttempt(),
-                        (sighting, _) -> exchange.run(() -> {
-                            requireUnpaid(sighting);
-                            then.run();
-                        }));
+    /** Gives the operation, or {@code NOT_FOUND} if the lost cluster never made one and no longer can. */
+    private void search(Exchange exchange, Shard shard, Transfer transfer, Consumer<Sighting> then) {
+        exchange.read(shard, new Query.OfRecovery(new RecoveryQuery.Status()), status -> {
+            boolean absenceIsProof = RecoveryStatus.read(status).absenceIsProof();
+            gateways.apply(exchange.lane())
+                    .searchAny(
+                            transfer.firstAttempt(),
+                            (sighting, _) -> exchange.run(() -> {
+                                boolean absent = absenceIsProof && sighting == Sighting.Nothing.NOT_FOUND;
+                                if (!absent && !sighting.isOperation()) {
+                                    throw Problem.unavailable(
+                                            "the cluster was restored, and can't yet tell whether this was made before");
+                                }
+                                then.accept(sighting);
+                            }));
+        });
     }
 
     private static void requireUnpaid(Sighting sighting) {
         boolean declined = sighting instanceof Sighting.Decided decided && !decided.succeeded();
-        if (!declined && sighting != Sighting.Nothing.NOT_FOUND) {
-            throw Problem.unavailable(
-                    !sighting.isOperation()
-                            ? "the cluster was restored, and the gateway doesn't say whether this was paid before"
-                            : "the gateway took this before the restore, and the books have yet to catch up;"
-                                    + " send it again under the same id, a refund after its checkout");
+        if (sighting.isOperation() && !declined) {
+            throw Problem.unavailable("the gateway took this before the restore, and the books have yet to catch up;"
+                    + " send it again under the same id, a refund after its checkout");
         }
     }
 }

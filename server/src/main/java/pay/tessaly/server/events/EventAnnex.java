@@ -80,8 +80,11 @@ public record EventAnnex(
 
         @Override
         public void tick() {
-            follow(annex.lane.view().placement());
-            deliveries.values().forEach(Delivery::proceed);
+            Placement placement = annex.lane.view().placement();
+            follow(placement);
+            deliveries.values().stream()
+                    .filter(delivery -> WebhookSuspension.maySend(delivery.webhook(), placement))
+                    .forEach(Delivery::proceed);
             long nowMs = annex.lane.loop().nowMs();
             if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
                 commitDueMs = nowMs + COMMIT_MS;

@@ -48,8 +48,8 @@ public final class EventFeed {
                                                     .toArray()))
                             .show());
         } else {
-            int shards = Kinds.shards(exchange.placement()).size();
-            new EventFeed(exchange, Cursor.parse(after, shards)).readNext(shards);
+            List<Shard> shards = Kinds.shards(exchange.placement());
+            new EventFeed(exchange, Cursor.ofFeed(exchange, shards)).readNext(shards.size());
         }
     }
 
@@ -79,7 +79,8 @@ public final class EventFeed {
     private void show() {
         exchange.json(200, json -> {
             Json.objects(json, "events", found, event -> event.view().write(json));
-            json.writeStringProperty("next", new Cursor(turn, positions).text()).writeBooleanProperty("more", more);
+            json.writeStringProperty("next", new Cursor(turn, positions).text(exchange.placement()))
+                    .writeBooleanProperty("more", more);
         });
     }
 }

@@ -33,6 +33,7 @@ public record WebhookRoutes(Seal seal) {
         return List.of(
                 new Route("PUT", WEBHOOKS + "/{id}", Route.Access.ADMIN, this::put),
                 new Route("DELETE", WEBHOOKS + "/{id}", Route.Access.ADMIN, WebhookRoutes::remove),
+                new Route("POST", WEBHOOKS + "/{id}/reinstate", Route.Access.ADMIN, WebhookRoutes::reinstate),
                 new Route("GET", WEBHOOKS, Route.Access.ADMIN, WebhookRoutes::list));
     }
 
@@ -113,6 +114,16 @@ public record WebhookRoutes(Seal seal) {
                 Webhook.settingName(id), "", () -> exchange.json(200, json -> json.writeStringProperty("id", id)));
     }
 
+    private static void reinstate(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        Webhook webhook = Webhook.allIn(exchange.placement()).stream()
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> Problem.notFound("there is no such webhook"));
+        exchange.configure(
+                WebhookSuspension.setting(webhook), "", () -> exchange.json(200, json -> view(webhook, json)));
+    }
+
     private static void list(Exchange exchange) {
         Placement placement = exchange.placement();
         exchange.readEach(Kinds.shards(placement), new EventQuery.Deliveries(), answers -> {
@@ -126,6 +137,7 @@ public record WebhookRoutes(Seal seal) {
                                 .filter(status -> status.webhook().equals(webhook.name()))
                                 .toList();
                         view(webhook, json)
+                                .writeBooleanProperty("suspended", WebhookSuspension.isSuspended(webhook, placement))
                                 .writeNumberProperty(
                                         "behind_bytes",
                                         own.stream()

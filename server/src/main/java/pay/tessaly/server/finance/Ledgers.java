@@ -71,7 +71,7 @@ final class Ledgers {
 
     /** Where in a {@link Trail} the request wants to start. */
     static long after(Exchange exchange) {
-        return Cursor.parse(exchange.target().parameter("after"), 1).positions()[0];
+        return Cursor.ofPage(exchange, 1).positions()[0];
     }
 
     /** Answers with a page of a {@link Trail}. */
@@ -84,7 +84,7 @@ final class Ledgers {
         exchange.json(200, json -> {
             Json.objects(json, name, page.list(reader), item -> view.accept(item, json));
             long next = page.number();
-            next(next == Trail.NONE ? "" : new Cursor(0, new long[] {next}).text(), json);
+            next(next == Trail.NONE ? "" : new Cursor(0, new long[] {next}).text(exchange.placement()), json);
         });
     }
 

@@ -56,7 +56,7 @@ public final class StatementRoutes {
             throw Problem.invalid("to", "must be after from");
         }
         boolean csv = isSecond(target, "format", "json", "csv");
-        long[] spans = Cursor.parse(target.parameter("after"), 4).positions();
+        long[] spans = Cursor.ofPage(exchange, 4).positions();
         var query = new LedgerQuery.StatementPage(
                 seller,
                 Valid.currency("currency", target.parameter("currency")),
@@ -66,7 +66,8 @@ public final class StatementRoutes {
                 Ledgers.limit(exchange),
                 isSecond(target, "order", "oldest", "newest"));
         Ledgers.ask(exchange, Ledgers.of(exchange, seller), query, answer -> {
-            var view = new StatementView(Ledgers.of(exchange, seller).index(), query, Statement.read(answer));
+            var view = new StatementView(
+                    exchange.placement(), Ledgers.of(exchange, seller).index(), query, Statement.read(answer));
             if (csv) {
                 exchange.respond(view.csv());
             } else {

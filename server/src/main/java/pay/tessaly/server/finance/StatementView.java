@@ -7,6 +7,7 @@ import static pay.tessaly.money.ledger.Account.PAYABLE;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.ledger.Adjustment;
@@ -22,7 +23,7 @@ import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
 /** A page of a statement, as JSON or CSV. */
-record StatementView(int ledgerShard, LedgerQuery.StatementPage query, Statement page) {
+record StatementView(Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page) {
     private static final String CSV_TYPE = "text/csv; charset=utf-8";
     private static final String COLUMNS = "posted_at,entry,kind,checkout,reference,gateway_operation,reason,"
             + "currency,amount,fee,tax,payable_change,payable,in_transit\r\n";
@@ -126,6 +127,6 @@ record StatementView(int ledgerShard, LedgerQuery.StatementPage query, Statement
         Span left = page.left();
         return left.size() == 0
                 ? ""
-                : new Cursor(0, new long[] {whole.from(), whole.to(), left.from(), left.to()}).text();
+                : new Cursor(0, new long[] {whole.from(), whole.to(), left.from(), left.to()}).text(placement);
     }
 }

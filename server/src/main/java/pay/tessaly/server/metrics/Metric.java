@@ -25,7 +25,8 @@ public enum Metric {
     OPEN_BREAKS(
             Type.GAUGE,
             "Differences from the gateway's record that nobody has resolved, on the shards that this node leads."),
-    RECONCILIATION_LAG(Type.AGE, "The age of the oldest thing that reconciliation may not have looked at.");
+    RECONCILIATION_LAG(Type.AGE, "The age of the oldest thing that reconciliation may not have looked at."),
+    LAST_BACKUP_TIMESTAMP_SECONDS(Type.SHARED, "When the last complete backup was taken, or 0.");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -59,6 +59,7 @@ public record NodeMeters(List<Loop> loops, List<Meters> lanes, Disk disk) {
                 placement.shards().stream()
                         .filter(shard -> view.liveLeader(shard.id()) == Shard.NO_SLOT)
                         .count());
+        readings.add(Metric.LAST_BACKUP_TIMESTAMP_SECONDS, LastBackup.timestampSeconds(placement));
         for (Intake kind : Intake.values()) {
             readings.add(Metric.INTAKE_PAUSED, kind.isPaused(placement) ? 1 : 0, Json.name(kind));
         }

@@ -9,22 +9,21 @@ import pay.tessaly.server.shard.Kinds;
 /**
  * How far reconciliation has got, over all shards.
  *
- * @param caughtUp whether every shard has, under its present leader, judged the feed up to about now
+ * @param lagMs every shard has, under its present leader, judged the feed up to this long ago
  */
-public record Standing(boolean caughtUp, long openPayoutBreaks) {
-    private static final long MAX_LAG_MS = 60_000;
+public record Standing(long lagMs, long openPayoutBreaks) {
 
     public static void read(Exchange exchange, Consumer<Standing> then) {
         List<Shard> shards = Kinds.shards(exchange.placement());
         exchange.readEach(shards, new ReconcileQuery.Status(), answers -> {
-            boolean caughtUp = true;
+            long lagMs = 0;
             long payoutBreaks = 0;
             for (int i = 0; i < shards.size(); i++) {
                 ShardStatus status = ShardStatus.read(answers.get(i));
-                caughtUp &= status.lagMs() != ShardStatus.UNKNOWN && status.lagMs() <= MAX_LAG_MS;
+                lagMs = Math.max(lagMs, status.lagMs() == ShardStatus.UNKNOWN ? Long.MAX_VALUE : status.lagMs());
                 payoutBreaks += shards.get(i).kind().equals(Kinds.LEDGER) ? status.openBreaks() : 0;
             }
-            then.accept(new Standing(caughtUp, payoutBreaks));
+            then.accept(new Standing(lagMs, payoutBreaks));
         });
     }
 }

@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.Book;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -32,6 +34,7 @@ import pay.tessaly.server.json.Json;
 public final class Recovery {
     private static final long SEARCH_AGAIN_MS = 5000;
     private static final int MAX_EXAMPLES = 100;
+    private static final int MAX_HELD = 5000;
 
     private final Lane lane;
     private final Leader leader;
@@ -39,6 +42,9 @@ public final class Recovery {
     private final Searches searches;
     private final long backupAtMs;
     private final Map<OperationRef, GatewayCall> held = new LinkedHashMap<>();
+
+    /** Held calls that an earlier leader of this cluster may have sent too. */
+    private final Set<OperationRef> inherited = new HashSet<>();
 
     /** Held refunds and payouts that the lost cluster never made, and no longer can. */
     private final Set<OperationRef> provedUnsent = new HashSet<>();
@@ -77,6 +83,7 @@ public final class Recovery {
 
     /** Takes on a call that was open when this leader began. */
     public void inherit(GatewayCall call) {
+        inherited.add(call.ref());
         hold(call, this::handOver);
     }
 
@@ -153,13 +160,15 @@ public final class Recovery {
     }
 
     private void release(GatewayCall call, Consumer<GatewayCall> to) {
-        settled(call.ref());
         to.accept(call);
+        settled(call.ref());
     }
 
     /** The lost cluster can't have used a key before both the intent and the backup. */
     private void handOver(GatewayCall call) {
-        driver.inheritFromLostCluster(new GatewayCall(
+        Consumer<GatewayCall> takeOver =
+                inherited.contains(call.ref()) ? driver::inherit : driver::inheritFromLostCluster;
+        takeOver.accept(new GatewayCall(
                 call.ref(),
                 Math.min(call.sinceMs(), backupAtMs),
                 call.amount(),
@@ -209,15 +218,43 @@ public final class Recovery {
         });
     }
 
-    /** Fails the chosen refunds and payouts, as far as it is proved that they were never made. */
-    public void failUnsent(Predicate<OperationRef> chosen) {
-        List.copyOf(provedUnsent).stream().filter(chosen).forEach(ref -> {
+    /** Fails the chosen refunds and payouts, as far as it is proved that they were never made. Returns how many. */
+    int failUnsent(Predicate<OperationRef> chosen) {
+        List<OperationRef> failing = provedUnsent.stream().filter(chosen).toList();
+        for (OperationRef ref : failing) {
             settled(ref);
             leader.propose(Command.settle(new Outcome(ref, Outcome.Result.DECLINED, "")));
-        });
+        }
+        return failing.size();
     }
 
-    public RecoveryStatus status() {
+    /** Why a client's command must wait, or null. */
+    public @Nullable Answer refusal(CheckoutCommand command, Book book) {
+        if (command instanceof CheckoutCommand.Submit submit
+                && held.size() > MAX_HELD
+                && book.find(submit.id()) == null) {
+            return Answer.overloaded("the cluster was restored, and too many calls wait for a search of the gateway");
+        }
+        if (command instanceof CheckoutCommand.Signal(String id, CheckoutCommand.Action action)) {
+            if (stage() == RecoveryStage.STANDBY) {
+                return Answer.unavailable("the cluster was restored, and waits for `tpay promote`");
+            }
+            if (action == CheckoutCommand.Action.CANCEL
+                    && book.find(id) instanceof Checkout checkout
+                    && isLookingUp(checkout)) {
+                return Answer.unavailable(
+                        "the cluster was restored, and is finding out whether this checkout completed");
+            }
+        }
+        return null;
+    }
+
+    /** Whether refunds and payouts that the gateway has shown get past the pause. None can be sent meanwhile. */
+    public boolean isReplaying() {
+        return stage() == RecoveryStage.REPLAYING;
+    }
+
+    RecoveryStatus status() {
         List<RecoveryStatus.Unsent> unsent = held.values().stream()
                 .filter(call -> call.ref().kind() == Kind.REFUND || call.ref().kind() == Kind.PAYOUT)
                 .map(call -> new RecoveryStatus.Unsent(call.ref(), call.currency(), call.amount()))
@@ -228,6 +265,7 @@ public final class Recovery {
 
     public void settled(OperationRef ref) {
         held.remove(ref);
+        inherited.remove(ref);
         provedUnsent.remove(ref);
     }
 

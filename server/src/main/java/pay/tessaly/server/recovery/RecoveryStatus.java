@@ -14,6 +14,8 @@ import pay.tessaly.money.saga.OperationRef;
  * @param examples the first of those
  */
 public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> examples) implements Encodable {
+    static final RecoveryStatus OVER = new RecoveryStatus(Long.MAX_VALUE, 0, List.of());
+
     public record Unsent(OperationRef ref, String currency, long amount) {}
 
     /** Whether a search that starts now shows all that the lost cluster asked for. */

@@ -112,7 +112,7 @@ abstract class BookTenure implements Tenure, Effects {
             reply.accept(cuts.answer(cut.query()));
             afterCut();
         } else if (query instanceof Query.OfRecovery asked) {
-            reply.accept(Answer.ok(asked.query().answer(recovery)::writeReply));
+            reply.accept(Answer.ok(asked.query().answer(recovery, book, site.archive())::writeReply));
         } else if (query instanceof Query.Settle(ManualSettlement asked)) {
             asked.carryOut(book, driver, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
         } else if (query instanceof Query.Trace(String key, String traceId)) {
@@ -168,6 +168,10 @@ abstract class BookTenure implements Tenure, Effects {
             recovery.end();
         }
         watches.end();
+    }
+
+    boolean isReplaying() {
+        return recovery != null && recovery.isReplaying();
     }
 
     boolean hasEnded() {

@@ -76,16 +76,17 @@ final class CheckoutTenure extends BookTenure {
     }
 
     private @Nullable Answer screen(CheckoutCommand command, Encoder logged) {
+        Answer waiting = recovery == null ? null : recovery.refusal(command, orchestrator);
+        if (waiting != null) {
+            return waiting;
+        }
         return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
-                refusal(Saga.key(refund.checkout(), refund.id()));
+                isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.Settle(Outcome outcome) ->
                 driver.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
-            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
-            when action == CheckoutCommand.Action.CANCEL && isBeingLookedUp(id) ->
-                Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed");
             default -> null;
         };
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.server.shard;
 
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.directory.Founding;
@@ -9,6 +10,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.ledger.Balances;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.CheckoutBooks;
@@ -54,16 +56,21 @@ public final class Kinds {
 
     /** @param annexes makes the shard's annexes, given its own records */
     public static Service create(
-            Lane lane, Shard shard, Archive archive, GatewayDesk desk, Function<Books, List<Annex>> annexes) {
-        Site site = new Site(lane, shard, archive, desk);
+            Lane lane,
+            Shard shard,
+            Archive archive,
+            GatewayDesk desk,
+            Semaphore verifying,
+            Function<Books, List<Annex>> annexes) {
+        Site site = new Site(lane, shard, archive, desk, verifying);
+        int ledgerShards = lane.view().placement().shards(LEDGER).size();
         if (shard.kind().equals(LEDGER)) {
-            Ledger ledger = new Ledger(archive);
+            Ledger ledger = new Ledger(archive, Balances.IN_MEMORY / ledgerShards);
             return new AnnexedService(
                     new BookService(ledger, leader -> new LedgerTenure(site, leader, ledger)),
                     annexes.apply(new PayoutBooks(ledger)));
         }
-        Orchestrator orchestrator =
-                new Orchestrator(archive, lane.view().placement().shards(LEDGER).size());
+        Orchestrator orchestrator = new Orchestrator(archive, ledgerShards);
         BookService service = new BookService(orchestrator, leader -> new CheckoutTenure(site, leader, orchestrator));
         return new AnnexedService(service, annexes.apply(new CheckoutBooks(orchestrator, service::effects)));
     }

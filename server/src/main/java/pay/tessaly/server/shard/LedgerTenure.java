@@ -28,7 +28,7 @@ final class LedgerTenure extends BookTenure {
         super(site, leader, ledger);
         this.ledger = ledger;
         runs = new RunDriver(site.lane(), leader, ledger.finance(), this::roomForRuns);
-        verifier = new Verifier(site.lane(), site.shard().id());
+        verifier = new Verifier(site.lane(), site.shard().id(), site.verifying());
     }
 
     /** A run slows down well before checkouts would be refused. */
@@ -70,7 +70,7 @@ final class LedgerTenure extends BookTenure {
         return switch (command) {
             case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
-                refusal(Saga.key(payOut.seller(), payOut.id()));
+                isReplaying() ? null : refusal(Saga.key(payOut.seller(), payOut.id()));
             default -> null;
         };
     }

@@ -1,9 +1,10 @@
 package pay.tessaly.server.shard;
 
+import java.util.concurrent.Semaphore;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.server.gateway.GatewayDesk;
 
 /** Where one replica of a shard runs. */
-record Site(Lane lane, Shard shard, Archive archive, GatewayDesk desk) {}
+record Site(Lane lane, Shard shard, Archive archive, GatewayDesk desk, Semaphore verifying) {}

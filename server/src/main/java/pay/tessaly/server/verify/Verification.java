@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.RemoteReplica;
@@ -24,6 +25,10 @@ final class Verification {
     private static final int STEP_ITEMS = 1000;
 
     private static final long PAUSE_MS = 1;
+    private static final long WAIT_MS = 20;
+
+    /** The recomputed accounts take one part in this many of the heap. */
+    private static final int HEAP_SHARE = 10;
 
     private record Subject(RemoteReplica replica, String name, Snapshot snapshot) {}
 
@@ -32,6 +37,7 @@ final class Verification {
     private final Lane lane;
     private final Shard shard;
     private final Head earlier;
+    private final Semaphore turn;
     private final ArrayDeque<Subject> unchecked = new ArrayDeque<>();
     private final Set<Long> headsWanted = new HashSet<>();
     private final Map<Long, Witness> heads = new HashMap<>();
@@ -40,9 +46,11 @@ final class Verification {
     private long entriesRead;
     private int replicasChecked;
     private int accounts;
+    private boolean hasTurn;
     private boolean over;
 
-    Verification(Lane lane, int shard, Head earlier) {
+    Verification(Lane lane, int shard, Head earlier, Semaphore turn) {
+        this.turn = turn;
         this.lane = lane;
         this.shard = lane.view().placement().shard(shard);
         this.earlier = earlier;
@@ -53,7 +61,15 @@ final class Verification {
     }
 
     void start() {
-        takeSnapshot(0);
+        if (over) {
+            return;
+        }
+        hasTurn = turn.tryAcquire();
+        if (hasTurn) {
+            takeSnapshot(0);
+        } else {
+            lane.loop().schedule(WAIT_MS, this::start);
+        }
     }
 
     private void takeSnapshot(int slot) {
@@ -78,13 +94,14 @@ final class Verification {
     private void checkNext() {
         Subject subject = unchecked.poll();
         if (subject != null) {
-            fetch(subject, new JournalCheck(subject.snapshot.image(), headsWanted), Records.START);
+            long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
+            fetch(subject, new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes), Records.START);
             return;
         }
         if (head.entries() < earlier.entries()) {
             faults.add("the earlier head covers " + earlier.entries() + " entries, but no replica has so many");
         }
-        over = true;
+        stop();
     }
 
     private void fetch(Subject subject, JournalCheck check, long from) {
@@ -125,6 +142,10 @@ final class Verification {
             later(() -> compare(subject, check));
             return;
         }
+        if (check.startNextPass()) {
+            later(() -> fetch(subject, check, Records.START));
+            return;
+        }
         check.faults().forEach(fault -> faults.add(subject.name + ": " + fault));
         check.heads().forEach((entries, hash) -> {
             Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.name, hash));
@@ -156,5 +177,10 @@ final class Verification {
 
     void stop() {
         over = true;
+        unchecked.clear();
+        if (hasTurn) {
+            hasTurn = false;
+            turn.release();
+        }
     }
 }

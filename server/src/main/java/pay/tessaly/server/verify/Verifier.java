@@ -3,6 +3,7 @@ package pay.tessaly.server.verify;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.money.saga.Reply;
 
@@ -15,9 +16,12 @@ public final class Verifier {
 
     private final Lane lane;
     private final int shard;
+    private final Semaphore turn;
     private final SequencedMap<List<Object>, Verification> byRequest = new LinkedHashMap<>();
 
-    public Verifier(Lane lane, int shard) {
+    /** @param turn the node's one permit, so that its memory holds one shard's check at a time */
+    public Verifier(Lane lane, int shard, Semaphore turn) {
+        this.turn = turn;
         this.lane = lane;
         this.shard = shard;
     }
@@ -30,7 +34,7 @@ public final class Verifier {
             if (byRequest.size() == MAX_REMEMBERED) {
                 byRequest.pollFirstEntry();
             }
-            verification = new Verification(lane, shard, earlier);
+            verification = new Verification(lane, shard, earlier, turn);
             byRequest.put(request, verification);
             verification.start();
         }

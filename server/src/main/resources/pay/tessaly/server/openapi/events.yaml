@@ -11,6 +11,10 @@ calls:
     description: Only this answer has the signing secret.
     body: WebhookRequest
     answers: {200: Webhook}
+  POST /v1/webhooks/{id}/reinstate:
+    operationId: reinstateWebhook
+    summary: Send again to a webhook that a restore suspended
+    answers: {200: Webhook}
   GET /v1/webhooks:
     operationId: listWebhooks
     summary: The webhooks, and how their deliveries are going
@@ -52,6 +56,7 @@ schemas:
       types: {type: array, items: {$ref: EventType}}
       created_at: {$ref: Time}
       secret: {type: string}
+      suspended: {type: boolean}
       behind_bytes: {$ref: Count}
       problem: {type: string}
   Webhooks:

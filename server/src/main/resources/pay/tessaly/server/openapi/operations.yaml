@@ -83,6 +83,13 @@ calls:
     summary: Fix the moment of a backup, and get its manifest
     description: For `tpay backup`.
     answers: {200: BackupData}
+  PUT /v1/backup/last:
+    operationId: noteBackup
+    summary: Record that a backup was written to its end
+    description: For `tpay backup`.
+    parameters:
+      - {name: taken_at_ms, in: query, required: true, description: From the manifest., schema: {$ref: Count}}
+    answers: {200: BackupData}
   GET /v1/backup/{shard}/image:
     operationId: readBackupImage
     summary: A piece of a shard's state at that moment
@@ -106,6 +113,25 @@ calls:
     summary: How far a restored cluster has caught up with the gateway
     description: Any other cluster answers 404.
     answers: {200: Restore}
+  POST /v1/restore/promote:
+    operationId: promote
+    summary: Declare that a restored cluster is the live one
+    answers: {200: Promoted}
+  POST /v1/restore/book:
+    operationId: bookLostPayments
+    summary: Book the payouts, refunds and late facts that the gateway's feed has and the backup lacks
+    answers: {200: LostPayments}
+  POST /v1/restore/fail:
+    operationId: failUnsent
+    summary: Fail open refunds and payouts that the gateway is proved not to have
+    body: UnsentToFail
+    answers: {200: UnsentFailed}
+  POST /v1/restore/resume:
+    operationId: resumeAfterRestore
+    summary: Hold the sellers whose balances may be too high, and resume refunds and payouts
+    description: Only once clients have sent all their refunds and payouts again.
+    body: Resumption
+    answers: {200: LostPayments}
   DELETE /v1/restore:
     operationId: finishRestore
     summary: Stop searching the gateway before each new payment
@@ -256,11 +282,55 @@ schemas:
       data: {type: string, contentEncoding: base64}
   Restore:
     type: object
-    required: [backup_taken_at, caught_up, open_payout_breaks]
+    required: [stage, backup_taken_at, caught_up, can_resume, can_fail, open_payout_breaks, unsent_count, unsent]
     properties:
       backup_taken_at: {$ref: Time}
       caught_up: {type: boolean}
       open_payout_breaks: {$ref: Count}
+      stage: {$ref: RecoveryStage}
+      can_resume: {type: boolean}
+      can_fail: {type: boolean}
+      unsent_count: {$ref: Count}
+      unsent:
+        description: The first 100 open refunds and payouts that the gateway doesn't show.
+        type: array
+        items:
+          type: object
+          required: [type, id, currency, amount]
+          properties:
+            type: {type: string, enum: [refund, payout]}
+            id: {type: string, description: "The checkout or seller, a slash, and the id."}
+            currency: {type: string}
+            amount: {$ref: Count}
+  RecoveryStage: {type: string, enum: [standby, replaying, searching, live]}
+  Promoted:
+    type: object
+    required: [stage]
+    properties:
+      stage: {$ref: RecoveryStage}
+  LostPayments:
+    type: object
+    required: [stage, booked, posting, overstated_count, overstated]
+    properties:
+      stage: {$ref: RecoveryStage}
+      booked: {$ref: Count}
+      posting: {$ref: Count}
+      overstated_count: {$ref: Count}
+      overstated: {type: array, description: The first 100 sellers whose balances may be too high., items: {$ref: Id}}
+  UnsentToFail:
+    type: object
+    properties:
+      ids: {type: array, items: {type: string}}
+      which: {type: string, enum: [all]}
+  UnsentFailed:
+    type: object
+    required: [failed]
+    properties:
+      failed: {$ref: Count}
+  Resumption:
+    type: object
+    properties:
+      unsent: {type: string, enum: [send]}
   RestoreEnd:
     type: object
     required: [searching]

@@ -13,7 +13,6 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
-import tools.jackson.databind.JsonNode;
 
 /** Sends requests again at the worst time after a restore. No answer may contradict what the gateway did. */
 public final class EarlyResends implements Scenario {
@@ -60,15 +59,20 @@ public final class EarlyResends implements Scenario {
         expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
         world.gateway().setWeather(Weather.INSTANT);
         world.machines().forEach(Machine::kill);
-        Restores.restore(world, copy, backup);
-
-        chargeTheRunsPayout();
-        for (String kind : List.of("payouts", "refunds")) {
-            Reply resumed = client.await("POST", "/v1/intake/" + kind + "/resume", "");
-            Violation.unless(resumed.isSuccess(), "%s can't be resumed: %s", kind, resumed);
-        }
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.startAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
-        resendUntilThePayoutIsNamed();
+        resendUntilThePayoutIsBooked();
+        // A payout run that is made again uses its id for whatever the balance is by then.
+        expect(client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
+        steps.resume("{}");
+        steps.await("can_fail");
+        client.call(
+                "PUT",
+                REFUND,
+                PART,
+                reply -> Violation.unless(!reply.isSuccess(), "the gateway made this one: %s", reply));
+        world.time().passMs(1000);
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
@@ -83,10 +87,7 @@ public final class EarlyResends implements Scenario {
         submit("abandoned", "c", MANUAL);
         expect(client.await("POST", "/v1/checkouts/abandoned/cancel?wait=3", ""), "status", "compensated");
 
-        // A payout run that is made again uses its id for whatever the balance is by then.
-        client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200"));
-        world.time().passMs(RESEND_MS);
-        expect(client.await("GET", RUN_PAYOUT, ""), "reason", "declined");
+        expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {
@@ -118,34 +119,25 @@ public final class EarlyResends implements Scenario {
                 {"shopper": "u", "currency": "USD", "payment_method": "%s", "timeout_s": %d, "legs": [{"seller": "c", "amount": 1000}]}""".formatted(token, reason.equals("timed_out") ? 2 : 900));
     }
 
-    private void chargeTheRunsPayout() {
-        for (int tries = 0; client.get("/v1/restore").path("open_payout_breaks").asInt() == 0; tries++) {
-            Violation.unless(tries < 100, "no break names the payout of the run");
-            world.time().passMs(200);
-        }
-        for (JsonNode found : client.get("/v1/reconciliation/breaks").path("breaks")) {
-            if (found.path("type").asString().equals("payout")) {
-                String path = "/v1/reconciliation/breaks/" + found.path("id").asString() + "/resolve";
-                client.await("POST", path, "{\"resolution\": \"seller\", \"note\": \"restore\"}");
-            }
-        }
-    }
-
     /** The restored books lack the sale that covered the payout, and the capture that the refund is of. */
-    private void resendUntilThePayoutIsNamed() {
+    private void resendUntilThePayoutIsBooked() {
         Map<String, Reply> latest = new TreeMap<>();
         long startMs = world.time().nowMs();
         do {
-            Violation.unless(
-                    world.time().nowMs() < startMs + PATIENCE_MS, "the payout's break was never named: %s", latest);
+            Violation.unless(world.time().nowMs() < startMs + PATIENCE_MS, "the payout was never booked: %s", latest);
             client.call("PUT", PAYOUT, AMOUNT, reply -> latest.put(PAYOUT, reply));
             client.call("PUT", REFUND, PART, reply -> latest.put(REFUND, reply));
             world.time().passMs(1000);
-            latest.values()
-                    .forEach(reply -> Violation.unless(!reply.isSuccess(), "the gateway made this one: %s", reply));
+            latest.forEach((path, reply) -> Violation.unless(
+                    reply.isRetriable() || (path.equals(PAYOUT) && isPaid(reply)),
+                    "the gateway made this one: %s",
+                    reply));
         } while (world.time().nowMs() < startMs + RESEND_MS
-                || latest.values().stream()
-                        .noneMatch(reply -> reply.text("code").equals("already_paid")));
+                || latest.values().stream().noneMatch(EarlyResends::isPaid));
+    }
+
+    private static boolean isPaid(Reply reply) {
+        return reply.text("status").equals("paid");
     }
 
     private Reply submit(String id, String seller, String more) {

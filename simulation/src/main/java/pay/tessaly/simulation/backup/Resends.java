@@ -48,7 +48,7 @@ public final class Resends implements Scenario {
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(30_000);
         world.machines().forEach(Machine::kill);
-        Restores.restore(world, copy, backup);
+        new RestoreSteps(world).startAndPromote(copy, backup);
 
         // The searches take longer than the timeouts, also once the new leaders have served for a while.
         world.time().passMs(SETTLE_MS);

@@ -8,19 +8,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import pay.tessaly.cluster.directory.Refounding;
 import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.gateway.OperationRecord;
 import pay.tessaly.gateway.OperationStatus;
 import pay.tessaly.gateway.OperationType;
 import pay.tessaly.gateway.Weather;
-import pay.tessaly.server.access.CallbackSecrets;
-import pay.tessaly.server.backup.Restored;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -41,6 +36,7 @@ public final class Restores implements Scenario {
     private final Timeline time;
     private final Client client;
     private final Copier copier;
+    private final RestoreSteps steps;
     private final List<Wish> checkouts = new ArrayList<>();
     private final List<Wish> payouts = new ArrayList<>();
     private int open;
@@ -50,6 +46,7 @@ public final class Restores implements Scenario {
         time = world.time();
         client = world.client();
         copier = new Copier(world);
+        steps = new RestoreSteps(world);
         time.repeat(time.between(20, 200), world::isFaulty, () -> {
             int first = time.random().nextInt(SELLERS.size() - 1);
             String legs = "{\"seller\": \"%s\", \"amount\": 1000}, {\"seller\": \"%s\", \"amount\": 700, \"fee\": 70}"
@@ -102,7 +99,7 @@ public final class Restores implements Scenario {
         time.passMs(world.shape().keyTtlMs() + 1000);
         Set<String> moved = moneyMoved();
 
-        restore(world, copy, backup);
+        steps.startAndPromote(copy, backup);
         client.call(
                 "PUT",
                 "/v1/sellers/a/payouts/early",
@@ -110,10 +107,17 @@ public final class Restores implements Scenario {
                 reply -> Violation.unless(!reply.isSuccess(), "a payout was taken at once: %s", reply));
         awaitRest();
         checkForgottenAreNamed(moved);
-        recover();
+        boolean resumesFirst = time.chance(0.5);
+        if (resumesFirst) {
+            resume(payableBefore);
+        }
         for (List<Wish> wishes : List.of(checkouts, paid)) {
             wishes.forEach(this::finish);
             await(() -> open == 0, "the requests that were sent again");
+        }
+        if (!resumesFirst) {
+            resendFailed(paid);
+            resume(payableBefore);
         }
         awaitRest();
 
@@ -130,22 +134,6 @@ public final class Restores implements Scenario {
                 "the journal has lost an entry");
         Violation.unless(payable().equals(payableBefore), "sellers are owed %s, not %s", payable(), payableBefore);
         Violation.unless(openBreaks().isEmpty(), "breaks are left: %s", openBreaks());
-    }
-
-    static void restore(World world, Copier.Copy copy, Disk backup) {
-        Placement old = copy.manifest().placement();
-        Map<String, String> settings = new TreeMap<>(Restored.settings(copy.manifest()));
-        // As if the admin had vouched for the secret at once, so that old callbacks reach the new cluster.
-        settings.keySet().removeAll(CallbackSecrets.DISTRUSTED.keySet());
-        Refounding refounding = new Refounding(old, old.clusterId() + 1, List.copyOf(old.members()), settings);
-        for (Machine machine : world.machines()) {
-            MemoryDisk disk = MemoryDisk.spare(world.time());
-            refounding.prepare(machine.name(), backup, disk);
-            machine.replaceDisk(disk);
-        }
-        world.machines().forEach(Machine::start);
-        Violation.unless(
-                world.time().passUntil(world::isReady, PATIENCE_MS), "the restored cluster never got ready: %s", world);
     }
 
     private void checkForgottenAreNamed(Set<String> moved) {
@@ -167,22 +155,28 @@ public final class Restores implements Scenario {
         time.count("forgotten payments", forgotten.size());
     }
 
-    private void recover() {
-        for (JsonNode found : openBreaks()) {
-            if (found.path("type").asString().equals("payout")) {
-                Violation.unless(
-                        client.await("POST", "/v1/intake/payouts/resume", "").status() == 409,
-                        "payouts resumed while %s was open",
-                        found);
-                client.await(
-                        "POST",
-                        "/v1/reconciliation/breaks/" + found.path("id").asString() + "/resolve",
-                        "{\"resolution\": \"seller\", \"note\": \"restore\"}");
-                time.count("forgotten payouts", 1);
-            }
+    /** The lost sales are still missing, so no balance may be higher than it was. */
+    private void resume(Map<String, Long> payableBefore) {
+        time.count("forgotten payouts", steps.resume("{}").number("booked"));
+        payable()
+                .forEach((seller, payable) -> Violation.unless(
+                        payable <= payableBefore.getOrDefault(seller, 0L),
+                        "payouts resumed while %s's balance of %d had some that were made",
+                        seller,
+                        payable));
+    }
+
+    /** Those that had failed, and that the backup lacks, are refused for good. */
+    private void resendFailed(List<Wish> paid) {
+        steps.await("can_fail");
+        for (Wish wish : payouts.stream().filter(wish -> !paid.contains(wish)).toList()) {
+            Reply reply = client.await("PUT", wish.path + "?wait=9", wish.body);
+            Violation.unless(
+                    reply.text("code").equals("never_made")
+                            || Set.of("failed", "pending", "returned").contains(reply.text("status")),
+                    "a payout that had failed got %s",
+                    reply);
         }
-        Reply resumed = client.await("POST", "/v1/intake/payouts/resume", "");
-        Violation.unless(resumed.isSuccess(), "payouts can't be resumed: %s", resumed);
     }
 
     private void awaitRest() {

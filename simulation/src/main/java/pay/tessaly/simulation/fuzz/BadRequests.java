@@ -125,7 +125,9 @@ public final class BadRequests implements Scenario {
         long[] positions = time.random()
                 .longs(time.between(1, 6), -2, time.chance(0.5) ? 500 : Long.MAX_VALUE)
                 .toArray();
-        return new Cursor(time.random().nextInt(3), positions).text();
+        return world.placement()
+                .map(new Cursor(time.random().nextInt(3), positions)::text)
+                .orElse("");
     }
 
     private String body() {

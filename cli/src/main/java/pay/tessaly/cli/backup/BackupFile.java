@@ -1,0 +1,61 @@
+package pay.tessaly.cli.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cli.local.CommandFailure;
+
+/** What a manifest says of one file. A file's own checksums can't show that it belongs to another backup. */
+record BackupFile(String name, String sha256) implements Encodable {
+    static List<BackupFile> allIn(Path folder) throws IOException {
+        List<BackupFile> found = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(folder.resolve("shards"))) {
+            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+                found.add(new BackupFile(folder.relativize(file).toString(), sha256(file)));
+            }
+        }
+        return found;
+    }
+
+    void requireIn(Path folder) throws IOException {
+        Path file = folder.resolve(name);
+        if (!Files.isRegularFile(file)) {
+            throw new CommandFailure(name + " is missing from the backup");
+        }
+        if (!sha256(file).equals(sha256)) {
+            throw new CommandFailure(
+                    name + " isn't the file that the manifest names: it is damaged, cut short or from another backup");
+        }
+    }
+
+    private static String sha256(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            new DigestInputStream(in, digest).transferTo(OutputStream.nullOutputStream());
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.text(name).text(sha256);
+    }
+
+    static BackupFile read(Decoder in) {
+        return new BackupFile(in.text(), in.text());
+    }
+}

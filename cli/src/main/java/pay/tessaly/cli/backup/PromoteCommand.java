@@ -1,0 +1,24 @@
+package pay.tessaly.cli.backup;
+
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.remote.RemoteCommand;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "promote",
+        description = {
+            "Declare that a restored cluster is the live one.",
+            "Stop the original for good first. Checkouts then run; refunds and payouts wait for `tpay recover`."
+        })
+public final class PromoteCommand extends RemoteCommand implements Callable<Integer> {
+    @Override
+    public Integer call() throws InterruptedException {
+        JsonNode answer = remote().call("POST", "/v1/restore/promote");
+        output.say(
+                answer, answer.path("stage").asString().equals("replaying") ? """
+                This cluster is the live one, and takes checkouts.
+                Have your services send their requests since the backup again, with the same ids. Then run `tpay recover`.""" : "This cluster was live already.");
+        return 0;
+    }
+}

@@ -1,0 +1,59 @@
+package pay.tessaly.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Uses two backups that release 0.2.2 took of one cluster. Their manifests list no files. */
+class RestoreTest {
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        Path stored = Path.of("../simulation/src/test/resources/backups/0.2.2.zip");
+        try (var zip = new ZipInputStream(Files.newInputStream(stored))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = folder.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.write(file, zip.readAllBytes());
+            }
+        }
+    }
+
+    @Test
+    void aWholeOneIsRestored() throws IOException {
+        restore();
+        assertThat(folder.resolve("restored/n1/shards/3/history")).isNotEmptyFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "history", "checkpoint history"})
+    void filesOfAnEarlierBackupAreRefused(String names) throws IOException {
+        for (String name : names.split(" ", -1)) {
+            Files.copy(
+                    folder.resolve("earlier/shards/3").resolve(name),
+                    folder.resolve("latest/shards/3").resolve(name),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        assertThatThrownBy(this::restore).hasMessageFindingMatch("shards?.3");
+        assertThat(folder.resolve("restored")).doesNotExist();
+    }
+
+    private void restore() throws IOException {
+        new Restore(folder.resolve("latest")).into(folder.resolve("restored"), Map.of());
+    }
+}
