@@ -19,6 +19,7 @@ public sealed interface CheckoutCommand extends Command {
     int CAPTURED = 5;
     int TRY_REFUND = 6;
     int UNDO = 7;
+    int END_HOLD_WATCH = 15;
     int WAKE_DUE = 20;
     int PARK = 21;
 
@@ -98,6 +99,19 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** The leader has searched for long enough for a spare hold of this checkout. */
+    record EndHoldWatch(String id) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(END_HOLD_WATCH).text(id);
+        }
+    }
+
     record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand, Transfer {
         @Override
         public void write(Encoder out) {
@@ -171,6 +185,7 @@ public sealed interface CheckoutCommand extends Command {
             case SUBMIT -> new Submit(in.text(), Order.read(in), in.remaining() > 0 && in.flag());
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
+            case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case POSTED -> new Posted(in.count(), in.number());

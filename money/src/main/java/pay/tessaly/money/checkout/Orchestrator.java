@@ -3,7 +3,9 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ public final class Orchestrator implements Book {
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
     private final Outbox outbox;
+    private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
     private FeatureLevel level = FeatureLevel.V0_2;
 
@@ -63,6 +66,10 @@ public final class Orchestrator implements Book {
             }
             case CheckoutCommand.Park(List<String> ids) -> {
                 ids.forEach(checkouts::parkIfIdle);
+                yield Verdict.OK;
+            }
+            case CheckoutCommand.EndHoldWatch(String id) -> {
+                watchedHolds.remove(id);
                 yield Verdict.OK;
             }
             case CheckoutCommand.AskRefund asked -> refund(asked, true, context);
@@ -99,6 +106,11 @@ public final class Orchestrator implements Book {
             if (checkout != null && checkout.settle(outcome, context)) {
                 context.effects().settled(outcome.ref());
                 changed = true;
+                if (outcome.operation().isEmpty()
+                        && outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION
+                        && level.atLeast(FeatureLevel.V0_3)) {
+                    watchedHolds.add(id);
+                }
             }
         }
         if (changed) {
@@ -232,6 +244,11 @@ public final class Orchestrator implements Book {
         outbox.add(entry, null);
     }
 
+    /** The checkouts that have lately given up an authorization's key, which a broken gateway may yet act on. */
+    public Set<String> watchedHolds() {
+        return watchedHolds;
+    }
+
     public Outbox outbox() {
         return outbox;
     }
@@ -274,6 +291,9 @@ public final class Orchestrator implements Book {
         checkouts.write(out);
         refunds.write(out);
         outbox.write(out);
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            out.list(watchedHolds, (id, to) -> to.text(id));
+        }
     }
 
     @Override
@@ -281,5 +301,8 @@ public final class Orchestrator implements Book {
         checkouts.load(in);
         refunds.load(in);
         outbox.load(in);
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            watchedHolds.addAll(in.list(Decoder::text));
+        }
     }
 }
