@@ -116,6 +116,7 @@ public final class Ledger implements Book {
         Payout payout = new Payout(made.seller(), made.id(), made.currency(), made.amount(), nowMs);
         payout.reserve(journal);
         payout.settle(new Outcome(made.firstAttempt(), Outcome.Result.SUCCEEDED, operation), journal, nowMs, effects);
+        markIfFinished(payout, nowMs);
         save(made, payout, effects);
     }
 
@@ -140,11 +141,18 @@ public final class Ledger implements Book {
         Payout payout =
                 payouts.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
         if (payout != null && payout.settle(outcome, journal, nowMs, effects)) {
+            markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
             finance.sweeps().settled(payout);
         }
         return Verdict.OK;
+    }
+
+    private void markIfFinished(Payout payout, long nowMs) {
+        if (payout.isFinal() && level.atLeast(FeatureLevel.V0_3)) {
+            payout.markFinished(nowMs);
+        }
     }
 
     /** The ids of a seller's payouts. */

@@ -7,6 +7,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -45,6 +46,7 @@ public final class Payout implements Saga {
     private final long createdAtMs;
     private Phase phase = Phase.PENDING;
     private Step step = new Step();
+    private long finishedAtMs = FinishTime.UNKNOWN;
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
     private int returns;
@@ -91,6 +93,10 @@ public final class Payout implements Saga {
         }
         forEachOpenCall(effects::opened);
         return true;
+    }
+
+    void markFinished(long nowMs) {
+        finishedAtMs = Math.max(createdAtMs, nowMs);
     }
 
     void markReturned() {
@@ -157,6 +163,11 @@ public final class Payout implements Saga {
         return createdAtMs;
     }
 
+    /** When it was paid or failed, or {@link FinishTime#UNKNOWN}. */
+    public long finishedAtMs() {
+        return step.isUnused() ? createdAtMs : finishedAtMs;
+    }
+
     public Step step() {
         return step;
     }
@@ -167,7 +178,7 @@ public final class Payout implements Saga {
         if (returns > 0) {
             out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount);
         }
-        step.write(out.choice(phase));
+        step.write(FinishTime.write(finishedAtMs, out).choice(phase));
     }
 
     public static Payout read(String key, Decoder in) {
@@ -177,6 +188,7 @@ public final class Payout implements Saga {
             payout.returns = in.count();
             payout.returnedAmount = in.number();
         }
+        payout.finishedAtMs = FinishTime.read(in);
         payout.phase = in.choice(Phase.ALL);
         payout.step = Step.read(in);
         return payout;

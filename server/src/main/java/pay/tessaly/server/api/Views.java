@@ -84,6 +84,7 @@ public final class Views {
                 .writeStringProperty("currency", payout.currency());
         json.writeNumberProperty("amount", payout.amount())
                 .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
+        finishedAt(payout.finishedAtMs(), json);
         if (payout.returnedAmount() > 0) {
             json.writeNumberProperty("returned_amount", payout.returnedAmount());
         }

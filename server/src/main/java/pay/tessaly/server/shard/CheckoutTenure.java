@@ -5,7 +5,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.Checkout;
@@ -24,23 +23,27 @@ final class CheckoutTenure extends BookTenure {
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
-    private static final long EXPIRE_EVERY_MS = 1000;
 
     private final Orchestrator orchestrator;
     private final OutboxRelay relay;
     private final Inspector inspector;
+    private final CheckoutExpiry expiry;
     private final Runnable stopMeasuring;
 
     /** The ids of new checkouts whose submits have yet to commit. */
     private final Set<String> starting = new HashSet<>();
-
-    private long nextExpiryMs = Long.MIN_VALUE;
 
     CheckoutTenure(Site site, Leader leader, Orchestrator orchestrator) {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
+        expiry = new CheckoutExpiry(
+                site.lane().loop(),
+                leader,
+                orchestrator,
+                this::isBeingLookedUp,
+                wanted -> whyFull() == null ? wanted : 0);
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
 
@@ -87,6 +90,11 @@ final class CheckoutTenure extends BookTenure {
                 isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.Settle(Outcome outcome) ->
                 driver.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
+            when action == CheckoutCommand.Action.CAPTURE -> {
+                expiry.beforeCapture(id);
+                yield null;
+            }
             default -> null;
         };
     }
@@ -117,8 +125,11 @@ final class CheckoutTenure extends BookTenure {
         if (saga.version() == 1) {
             starting.remove(saga.key());
         }
-        if (saga instanceof Checkout checkout && checkout.isFinal()) {
-            inspector.finished(checkout);
+        if (saga instanceof Checkout checkout) {
+            expiry.changed(checkout);
+            if (checkout.isFinal()) {
+                inspector.finished(checkout);
+            }
         }
     }
 
@@ -137,15 +148,7 @@ final class CheckoutTenure extends BookTenure {
         super.tick();
         relay.dropPosted();
         relay.pushSoon();
-        Loop loop = site.lane().loop();
-        if (loop.nowMs() >= nextExpiryMs && leader.holdsLease()) {
-            nextExpiryMs = loop.nowMs() + EXPIRE_EVERY_MS;
-            for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
-                if (!isBeingLookedUp(id)) {
-                    leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
-                }
-            }
-        }
+        expiry.tick();
     }
 
     private boolean isBeingLookedUp(String id) {
