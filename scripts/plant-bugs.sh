@@ -91,7 +91,7 @@ plant return-starved busy-return replica/HandOver 'Consensus.ENTRIES_AN_APPEND' 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
   'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
-plant history-not-synced faults store/ShardStore 'file().file.sync();' ''
+plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/Leadership 'reads.add(new Read(query, reply));' 'tenure.read(query, reply);'
 plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''
 plant never-give-up rejections gateway/HttpGateway 'yield Sighting.Nothing.REJECTED' 'yield Sighting.Nothing.NO_ANSWER'

@@ -115,14 +115,13 @@ final class History implements Archive {
 
     /** Tells a client's wrong position, which must not stop this replica, from damage. */
     private void requireInsideRecord(long position) {
-        long writtenEnd = unwritten.getFirst().start;
-        if (position < writtenEnd) {
-            stored.requireInsideRecord(position, writtenEnd);
+        if (position < writtenEnd()) {
+            stored.requireInsideRecord(position, writtenEnd());
         }
     }
 
     private Decoder bytesAt(long position, int maxBytes) {
-        long writtenEnd = unwritten.getFirst().start;
+        long writtenEnd = writtenEnd();
         if (position < writtenEnd) {
             return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
         }
@@ -132,6 +131,11 @@ final class History implements Archive {
             }
         }
         throw stored.misled(position);
+    }
+
+    /** The file has all records before this. */
+    long writtenEnd() {
+        return unwritten.getFirst().start;
     }
 
     @Override

@@ -34,7 +34,7 @@ public final class Scrubber {
         this.counts = counts;
     }
 
-    /** Checks one more stretch below a checkpoint's end. The task runs once that leaves no plain checksum. */
+    /** Checks one more stretch of what is written. The task runs once that leaves no plain checksum. */
     void step(long upTo, Runnable onAllSalted) {
         HistoryChecksums.Plain plain = file.get().plain();
         long from = checkedUpTo;

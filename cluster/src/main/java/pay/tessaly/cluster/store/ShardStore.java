@@ -218,7 +218,7 @@ public final class ShardStore {
     }
 
     public void scrub() {
-        scrubber.step(checkpointedEnd, () -> wantsCheckpoint = true);
+        scrubber.step(requireNonNull(history).writtenEnd(), () -> wantsCheckpoint = true);
     }
 
     /**

@@ -8,9 +8,14 @@ import pay.tessaly.server.metrics.Exposition;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.NodeMeters;
 import pay.tessaly.server.metrics.Readings;
+import pay.tessaly.server.metrics.StorageMeters;
 
 /** What one node says of itself. */
-public record NodeRoutes(Node node, NodeMeters meters) {
+public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
+    public NodeRoutes(Node node, NodeMeters meters) {
+        this(node, meters, new StorageMeters(meters.disk(), node.damage()));
+    }
+
     public List<Route> routes() {
         return List.of(
                 new Route(
@@ -28,7 +33,8 @@ public record NodeRoutes(Node node, NodeMeters meters) {
                         "GET",
                         "/metrics",
                         Route.Access.READ,
-                        exchange -> measure(exchange, readings -> exchange.respond(Exposition.of(readings)))));
+                        exchange -> measure(
+                                exchange, readings -> exchange.respond(Exposition.of(storage.addTo(readings))))));
     }
 
     private void ready(Exchange exchange) {

@@ -26,7 +26,11 @@ public enum Metric {
             Type.GAUGE,
             "Differences from the gateway's record that nobody has resolved, on the shards that this node leads."),
     RECONCILIATION_LAG(Type.AGE, "The age of the oldest thing that reconciliation may not have looked at."),
-    LAST_BACKUP_TIMESTAMP_SECONDS(Type.SHARED, "When the last complete backup was taken, or 0.");
+    LAST_BACKUP_TIMESTAMP_SECONDS(Type.SHARED, "When the last complete backup was taken, or 0."),
+    FSYNC_DURATION(
+            Type.TIMES, "Time that a sync of a file took. Nearly all are the log's, which every write waits for."),
+    STORAGE_DAMAGE(Type.COUNTER, "Damage that was found in the data folder, unreadable sectors included.", "part"),
+    STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part");
 
     static final List<Metric> ALL = List.of(values());
 
