@@ -21,9 +21,9 @@ import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
+import pay.tessaly.simulation.payments.GatewaySuites;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.payments.Rejections;
-import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.ScaleSuites;
@@ -68,15 +68,6 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, 1),
                             world -> List.of(new Rejections(world))),
                     4),
-            new Listed(
-                    new Suite(
-                            "stuck-calls",
-                            time -> Shape.small(time)
-                                    .withShards(1, 1)
-                                    .withKeyTtlMs(86_400_000)
-                                    .withFaultyMs(1),
-                            world -> List.of(new StuckCalls(world))),
-                    2),
             new Listed(new Suite("bad-packets", Shape::small, world -> standard(world, new BadPackets(world))), 20),
             new Listed(
                     new Suite(
@@ -124,8 +115,9 @@ public final class Suites {
             new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
-    public static final List<Listed> ALL =
-            Stream.concat(SMALL.stream(), ScaleSuites.all()).toList();
+    public static final List<Listed> ALL = Stream.of(SMALL.stream(), GatewaySuites.all(), ScaleSuites.all())
+            .flatMap(each -> each)
+            .toList();
 
     private Suites() {}
 

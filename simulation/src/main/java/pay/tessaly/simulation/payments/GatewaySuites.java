@@ -1,0 +1,26 @@
+package pay.tessaly.simulation.payments;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.Suite;
+import pay.tessaly.simulation.Suites.Listed;
+import pay.tessaly.simulation.world.Shape;
+
+/** The suites in which the gateway breaks its word. The nodes believe that it keeps keys for a day. */
+public final class GatewaySuites {
+    private static final long DAY_MS = 86_400_000;
+
+    private GatewaySuites() {}
+
+    public static Stream<Listed> all() {
+        return Stream.of(new Listed(
+                new Suite(
+                        "stuck-calls",
+                        time -> Shape.small(time)
+                                .withShards(1, 1)
+                                .withKeyTtlMs(DAY_MS)
+                                .withFaultyMs(1),
+                        world -> List.of(new StuckCalls(world))),
+                2));
+    }
+}
