@@ -2,6 +2,9 @@ package pay.tessaly.server.events;
 
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -11,19 +14,21 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.json.Json;
 
 /**
- * Sends one shard's events to one webhook, a batch at a time. Nothing queues up: the events stay in the archive, and a
- * receiver that is down costs one request now and then.
+ * Sends one shard's events to one webhook. Nothing queues up, since the events stay in the archive. One that fails goes
+ * to the {@link Backlog}, which is gone through again and again beside the new events, and so holds none of them up.
  */
 final class Delivery {
-    private static final int BATCH_EVENTS = 32;
+    private static final int PAGE_EVENTS = 32;
     private static final long TIMEOUT_MS = 15_000;
-    private static final long FIRST_PAUSE_MS = 1000;
-    private static final long MAX_PAUSE_MS = 60_000;
+    private static final long FIRST_REST_MS = 1000;
+    private static final long MAX_REST_MS = 30_000;
+    private static final Pattern SECONDS = Pattern.compile("[0-9]{1,6}");
 
     /** @param problem why the last attempt failed, or empty */
     record Status(String webhook, long behindBytes, String problem) implements Encodable {
@@ -37,76 +42,118 @@ final class Delivery {
         }
     }
 
+    private record Attempt(long position, Event.View event, boolean isRetry) {}
+
     private final Webhook webhook;
     private final @Nullable WebhookSecret secret;
     private final Archive archive;
     private final Loop loop;
     private final Leader leader;
     private final Receiver receiver;
-    private final ArrayDeque<Event.View> unsent = new ArrayDeque<>();
-    private long deliveredUpTo;
-    private long batchEnd;
-    private int inFlight;
-    private int failures;
-    private long dueMs = Long.MIN_VALUE;
+    private final DeliveryWindow window;
+    private final Backlog backlog;
+    private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+    /** The positions of the events that are unsent or in flight. */
+    private final Set<Long> open = new TreeSet<>();
+
+    private long next;
+    /** Where the present pass through the backlog has got to. */
+    private long retryFrom;
+
+    private int restsInARow;
+    private long retryDueMs = Long.MIN_VALUE;
     private String problem = "";
+    private boolean due;
     private boolean ended;
 
-    Delivery(Webhook webhook, long position, EventAnnex annex, Leader leader) {
+    Delivery(Webhook webhook, DeliveryPosition position, EventAnnex annex, Leader leader) {
         this.webhook = webhook;
         this.leader = leader;
-        archive = annex.archive();
-        loop = annex.lane().loop();
-        String opened = annex.seal().open(webhook.sealedSecret());
+        archive = annex.archive;
+        loop = annex.lane.loop();
+        String opened = annex.seal.open(webhook.sealedSecret());
         secret = opened == null ? null : new WebhookSecret(opened);
-        receiver = annex.receivers().open(annex.lane().index(), webhook.url().resolve("/"));
-        deliveredUpTo = position;
-        batchEnd = position;
+        receiver = annex.receivers.open(annex.lane.index(), webhook.url().resolve("/"));
+        window = new DeliveryWindow(loop);
+        next = position.next();
+        backlog = position.backlog().copy();
     }
 
     void proceed() {
-        if (ended || inFlight > 0 || loop.nowMs() < dueMs || leader.backlogMs() > Annex.YIELD_AT_BACKLOG_MS) {
+        if (ended || !window.hasRoom() || leader.backlogMs() > Annex.YIELD_AT_BACKLOG_MS) {
             return;
         }
         if (secret == null) {
             problem = "its secret was saved under another TPAY_CLUSTER_SECRET; add the webhook again";
             return;
         }
+        boolean more = false;
         if (unsent.isEmpty()) {
-            takeBatch();
+            more = takeNew();
+            more = takeRetries() || more;
         }
-        // While it fails, one event at a time finds out whether the receiver is back.
-        for (int left = failures > 0 ? 1 : BATCH_EVENTS; left > 0 && !unsent.isEmpty(); left--) {
+        while (window.hasRoom() && !unsent.isEmpty()) {
             send(unsent.remove(), secret);
         }
+        if (more) {
+            proceedSoon();
+        }
     }
 
-    private void takeBatch() {
-        deliveredUpTo = batchEnd;
-        EventPage page = EventPage.scan(archive, batchEnd, BATCH_EVENTS);
-        if (page == null) {
-            // A restore has put the archive back to before the webhook was added. At least once allows starting over.
-            batchEnd = 0;
-            return;
+    private void proceedSoon() {
+        if (!due) {
+            due = true;
+            leader.later(1, () -> {
+                due = false;
+                proceed();
+            });
         }
-        batchEnd = page.next();
-        page.events().stream()
-                .map(Event::viewForWebhook)
-                .filter(event -> webhook.types().contains(event.type()))
-                .forEach(unsent::add);
-        if (unsent.isEmpty()) {
-            deliveredUpTo = batchEnd;
-            if (page.more()) {
-                dueMs = Long.MAX_VALUE;
-                leader.later(1, () -> {
-                    dueMs = Long.MIN_VALUE;
-                    proceed();
-                });
+    }
+
+    /** Returns whether the archive has more. */
+    private boolean takeNew() {
+        // Only a restore puts the archive back to before a position. At least once allows starting over.
+        next = next == archive.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), false));
+        return next < archive.end();
+    }
+
+    /** Returns whether the pass goes on. */
+    private boolean takeRetries() {
+        if (backlog.isEmpty() || loop.nowMs() < retryDueMs) {
+            return false;
+        }
+        Backlog.Span span = backlog.takeFrom(retryFrom);
+        if (span == null) {
+            retryFrom = 0;
+            retryDueMs = loop.nowMs() + Math.min(MAX_REST_MS, FIRST_REST_MS << Math.min(restsInARow++, Byte.SIZE));
+            return false;
+        }
+        long reached = take(span, true);
+        if (reached >= 0 && reached < Math.min(span.until(), archive.end())) {
+            backlog.add(new Backlog.Span(reached, span.until()));
+        }
+        retryFrom = Math.max(span.from() + 1, reached);
+        return true;
+    }
+
+    /** Queues a page of the span's events. Returns where it stopped, or -1 if no record starts the span. */
+    private long take(Backlog.Span span, boolean isRetry) {
+        ArrayDeque<Long> positions = new ArrayDeque<>();
+        EventPage page = EventPage.scan(archive, span, PAGE_EVENTS, positions::add);
+        if (page == null) {
+            return -1;
+        }
+        for (Event event : page.events()) {
+            Attempt attempt = new Attempt(positions.remove(), event.viewForWebhook(), isRetry);
+            if (webhook.types().contains(attempt.event.type()) && open.add(attempt.position)) {
+                unsent.add(attempt);
             }
         }
+        return page.next();
     }
 
-    private void send(Event.View event, WebhookSecret signer) {
+    private void send(Attempt attempt, WebhookSecret signer) {
+        Event.View event = attempt.event;
         byte[] body = Json.object(event::write);
         String id = event.id();
         String timestamp = Long.toString(loop.wallMs() / 1000);
@@ -122,39 +169,48 @@ final class Delivery {
         URI url = webhook.url();
         String target = (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
                 + (url.getRawQuery() == null ? "" : '?' + url.getRawQuery());
-        inFlight++;
-        receiver.send(
-                new Request("POST", target, headers, body), TIMEOUT_MS, response -> onAnswer(event, response.status()));
+        long number = window.enter();
+        receiver.send(new Request("POST", target, headers, body), TIMEOUT_MS, response -> {
+            window.leave(number, response.status(), retryAfterMs(response));
+            onAnswer(attempt, response.status());
+        });
     }
 
-    private void onAnswer(Event.View event, int status) {
-        inFlight--;
-        if (status / 100 == 2) {
-            failures = 0;
-            problem = unsent.isEmpty() ? "" : problem;
-        } else {
-            unsent.add(event);
-            problem = (status == 0 ? "no answer" : "status " + status) + " for " + event.id();
-            if (loop.nowMs() >= dueMs) {
-                long pauseMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS << Math.min(failures++, Byte.SIZE));
-                dueMs = loop.nowMs() + loop.random().nextLong(pauseMs / 2, pauseMs);
-            }
+    private static long retryAfterMs(Response response) {
+        String seconds = response.status() == 429 || response.status() == 503
+                ? response.headers().get("retry-after")
+                : null;
+        return seconds != null && SECONDS.matcher(seconds).matches() ? Long.parseLong(seconds) * 1000 : 0;
+    }
+
+    private void onAnswer(Attempt attempt, int status) {
+        open.remove(attempt.position);
+        if (status / 100 != 2) {
+            // A retry that fails rests the pass a little, so that a long backlog of refused events is no flood.
+            long restMs = attempt.isRetry ? FIRST_REST_MS / 10 : backlog.isEmpty() ? FIRST_REST_MS : 0;
+            retryDueMs = restMs == 0 ? retryDueMs : Math.max(retryDueMs, loop.nowMs() + restMs);
+            backlog.add(attempt.position);
+            problem = (status == 0 ? "no answer" : "status " + status) + " for " + attempt.event.id();
+        } else if (attempt.isRetry) {
+            restsInARow = 0;
+            problem = backlog.isEmpty() ? "" : problem;
         }
-        if (inFlight == 0) {
-            leader.later(0, this::proceed);
-        }
+        proceedSoon();
     }
 
     Webhook webhook() {
         return webhook;
     }
 
-    long deliveredUpTo() {
-        return deliveredUpTo;
+    /** What a new leader must go on from. */
+    DeliveryPosition position() {
+        Backlog owed = backlog.copy();
+        open.forEach(owed::add);
+        return new DeliveryPosition(next, owed);
     }
 
     Status status() {
-        return new Status(webhook.name(), archive.end() - deliveredUpTo, problem);
+        return new Status(webhook.name(), archive.end() - position().acknowledged(), problem);
     }
 
     void end() {

@@ -1,11 +1,14 @@
 package pay.tessaly.server.events;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -17,19 +20,25 @@ import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.shard.Kinds;
 
-/**
- * A shard's events on one replica. Its only command replaces its only state.
- *
- * @param positions for each webhook, how far it has acknowledged the archive
- */
-public record EventAnnex(
-        Lane lane, Shard shard, Archive archive, Seal seal, Receiver.Factory receivers, Map<String, Long> positions)
-        implements Annex {
+/** A shard's events on one replica. Its only command replaces its only state: how far each webhook has got. */
+public final class EventAnnex implements Annex {
     /** After a change of leader, at most about this much is sent again. */
     private static final long COMMIT_MS = 1000;
 
+    final Lane lane;
+    final Archive archive;
+    final Seal seal;
+    final Receiver.Factory receivers;
+    private final Shard shard;
+    private final Map<String, DeliveryPosition> positions = new TreeMap<>();
+    private FeatureLevel level = FeatureLevel.V0_2;
+
     public EventAnnex(Lane lane, Shard shard, Archive archive, Seal seal, Receiver.Factory receivers) {
-        this(lane, shard, archive, seal, receivers, new TreeMap<>());
+        this.lane = lane;
+        this.shard = shard;
+        this.archive = archive;
+        this.seal = seal;
+        this.receivers = receivers;
     }
 
     @Override
@@ -44,19 +53,27 @@ public record EventAnnex(
     }
 
     @Override
-    public void write(Encoder out) {
-        writePositions(positions, out);
+    public void upgrade(FeatureLevel next) {
+        level = next;
     }
 
-    private static void writePositions(Map<String, Long> positions, Encoder out) {
-        out.list(positions.entrySet(), (each, to) -> to.text(each.getKey()).number(each.getValue()));
+    @Override
+    public void write(Encoder out) {
+        write(positions, out);
+    }
+
+    /** It names its level, since the shard's may rise before a command is applied. */
+    private void write(Map<String, DeliveryPosition> reached, Encoder out) {
+        level.writeMark(out)
+                .list(reached.entrySet(), (each, to) -> each.getValue().write(level, to.text(each.getKey())));
     }
 
     @Override
     public void load(Decoder image) {
+        FeatureLevel written = FeatureLevel.readMark(image);
         positions.clear();
         for (int left = image.count(); left > 0; left--) {
-            positions.put(image.text(), image.number());
+            positions.put(image.text(), DeliveryPosition.read(written, image));
         }
     }
 
@@ -88,10 +105,11 @@ public record EventAnnex(
             long nowMs = annex.lane.loop().nowMs();
             if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
                 commitDueMs = nowMs + COMMIT_MS;
-                Map<String, Long> reached = new TreeMap<>();
-                deliveries.forEach((name, delivery) -> reached.put(name, delivery.deliveredUpTo()));
-                if (!reached.equals(annex.positions)) {
-                    leader.propose(Annex.addressed(EVENTS, out -> writePositions(reached, out)));
+                Map<String, DeliveryPosition> reached = new TreeMap<>();
+                deliveries.forEach((name, delivery) -> reached.put(name, delivery.position()));
+                Encodable command = out -> annex.write(reached, out);
+                if (!Arrays.equals(command.toBytes(), annex.toBytes())) {
+                    leader.propose(Annex.addressed(EVENTS, command));
                 }
             }
         }
@@ -115,7 +133,8 @@ public record EventAnnex(
                         name -> new Delivery(
                                 webhook,
                                 annex.positions.getOrDefault(
-                                        name, webhook.starts().get(index)),
+                                        name,
+                                        DeliveryPosition.at(webhook.starts().get(index))),
                                 annex,
                                 leader));
             }

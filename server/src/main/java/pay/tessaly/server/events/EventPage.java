@@ -2,6 +2,7 @@ package pay.tessaly.server.events;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -19,17 +20,23 @@ record EventPage(List<Event> events, long next, boolean more) implements Encodab
 
     /** Null if no record starts at that position. */
     static @Nullable EventPage scan(Archive archive, long from, int limit) {
+        return scan(archive, new Backlog.Span(from, Long.MAX_VALUE), limit, _ -> {});
+    }
+
+    /** @param positions is given each event's */
+    static @Nullable EventPage scan(Archive archive, Backlog.Span span, int limit, LongConsumer positions) {
         List<Event> events = new ArrayList<>();
         long[] next = {archive.end()};
         int[] left = {MAX_RECORDS};
-        boolean valid = archive.scan(from, item -> {
+        boolean valid = archive.scan(span.from(), item -> {
             Event event = Event.of(item);
-            if (left[0]-- == 0 || (event != null && events.size() == limit)) {
+            if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
                 next[0] = item.position();
                 return false;
             }
             if (event != null) {
                 events.add(event);
+                positions.accept(item.position());
             }
             return true;
         });

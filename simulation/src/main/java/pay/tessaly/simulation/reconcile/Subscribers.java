@@ -19,7 +19,7 @@ import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Follows the event feed, and receives webhooks unreliably. The feed has each outcome once, and the webhook at least once. */
+/** Follows the event feed, and receives webhooks unreliably, refusing some until the end. The feed has each outcome once, and the webhook at least once. */
 public final class Subscribers implements Scenario {
     private static final JsonMapper JSON = new JsonMapper();
     private static final String SECRET = "whsec_c3Vic2NyaWJlcnM=";
@@ -30,11 +30,15 @@ public final class Subscribers implements Scenario {
     private final List<JsonNode> followed = new ArrayList<>();
     private final Set<JsonNode> received = new HashSet<>();
     private String cursor = "";
+    private final Set<String> refused = new HashSet<>();
+    private final int refusesOneIn;
+    private boolean refusing = true;
     private boolean reading;
 
     /** Adds its webhook and then starts the traffic. It lets time pass, so it is made before any fault is drawn. */
     public Subscribers(World world) {
         this.world = world;
+        refusesOneIn = world.time().any(List.of(2, 10, Integer.MAX_VALUE));
         world.receiveWebhooks(this::receive);
         Reply added = world.client()
                 .await("PUT", "/v1/webhooks/shop", "{\"url\": \"http://shop/hooks\", \"secret\": \"" + SECRET + "\"}");
@@ -46,6 +50,12 @@ public final class Subscribers implements Scenario {
     private void receive(Request request, Consumer<Response> respond) {
         long sentMs = Long.parseLong(requireNonNull(request.headers().get("webhook-timestamp"))) * 1000;
         Violation.unless(new WebhookSecret(SECRET).hasSigned(request, sentMs), "a webhook's signature is wrong");
+        String id = requireNonNull(request.headers().get("webhook-id"));
+        if (refusing && id.hashCode() % refusesOneIn == 0) {
+            refused.add(id);
+            respond.accept(new Response(400, Headers.NONE, new byte[0]));
+            return;
+        }
         boolean fails = world.isFaulty() && world.time().chance(0.2);
         if (!fails) {
             received.add(JSON.readTree(request.body()));
@@ -83,6 +93,13 @@ public final class Subscribers implements Scenario {
         trade.endings()
                 .values()
                 .forEach(ending -> Violation.unless(outcomes.contains(ending.body()), "no event tells of %s", ending));
+        Violation.unless(
+                world.time().passUntil(() -> received.size() + refused.size() >= followed.size(), 60_000),
+                "refused events hold others back: %d were taken and %d refused, of %d",
+                received.size(),
+                refused.size(),
+                followed.size());
+        refusing = false;
         Violation.unless(
                 world.time().passUntil(() -> received.size() >= followed.size(), 90_000)
                         && received.equals(
