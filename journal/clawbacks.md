@@ -38,6 +38,8 @@ The uncertain part waits in `platform:refunds_due`, which already holds the refu
   and the file check leaves it out.
 - **An unknown row posts nothing.** A `fee` is positive and leaves the gateway, and a `bank_transfer` that leaves is negative, so a sign proves no direction.
 - **Old chargebacks are converted at the upgrade,** in one log entry, at a few look-ups each. A feed that release 0.2 stopped at a won dispute then goes on.
+  That release kept only the sum of a leg's refunds and chargebacks, so their fee and tax can be told apart only to within a unit. I took that for harmless. Seed 26 of
+  `upgrade-books` then failed a refund late, the total went to -1, and the node stopped. The subtraction is now bounded.
 
 ## Each gateway's position
 

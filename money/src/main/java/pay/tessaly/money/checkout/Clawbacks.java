@@ -87,7 +87,7 @@ public final class Clawbacks {
                 if (returned == null) {
                     balance.reversalReturned += fact.amount;
                 } else {
-                    balance.refunded = balance.refunded.minus(returned);
+                    balance.giveBack(returned);
                 }
             }
         }

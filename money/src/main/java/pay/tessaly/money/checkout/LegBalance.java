@@ -37,6 +37,16 @@ final class LegBalance implements Encodable {
         return leg.amount() - refunded.amount() - bySeller;
     }
 
+    /**
+     * Takes a refund off the totals. Release 0.2 mixed chargebacks into them, and taking those out again can leave fee or
+     * tax a unit away from the refunds' own sum, so the result is kept within bounds.
+     */
+    void giveBack(Split share) {
+        long amount = refunded.amount() - share.amount();
+        long fee = Math.clamp(refunded.fee() - share.fee(), 0, amount);
+        refunded = new Split(amount, fee, Math.clamp(refunded.tax() - share.tax(), 0, amount - fee));
+    }
+
     long takenBack(Split leg) {
         return chargedBack + (captureFailed ? leg.amount() : 0) - reversalReturned;
     }

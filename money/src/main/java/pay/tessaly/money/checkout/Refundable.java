@@ -29,7 +29,7 @@ public record Refundable(Archive archive) {
 
     void giveBack(String checkout, String seller, Split share) {
         LegBalance balance = find(checkout, seller);
-        balance.refunded = balance.refunded.minus(share);
+        balance.giveBack(share);
         save(checkout, seller, balance);
     }
 

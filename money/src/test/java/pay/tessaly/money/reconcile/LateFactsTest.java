@@ -120,6 +120,21 @@ class LateFactsTest {
     }
 
     @Test
+    void aRefundCanStillFailAfterAnOldChargebackIsConverted() {
+        for (long refunded = 1; refunded < 200; refunded++) {
+            shop = new ReconciledShop(FeatureLevel.V0_2);
+            sell();
+            refund("r", refunded);
+            shop.tell(CHARGEBACK, "cb", 333);
+            shop.upgrade(FeatureLevel.LATEST);
+
+            shop.settle(REFUND, "r", DECLINED);
+
+            assertBooks(672, 487, 0);
+        }
+    }
+
+    @Test
     void aRefundThatWasOnItsWayAlreadyBecomesABreak() {
         shop.settle(CAPTURE, "a", SUCCEEDED);
         startUndoing();

@@ -5,7 +5,6 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
-import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -13,7 +12,7 @@ import pay.tessaly.server.access.CallbackSecrets;
 import pay.tessaly.server.gateway.GatewayOperation;
 import pay.tessaly.server.gateway.References;
 import pay.tessaly.server.gateway.Sighting;
-import pay.tessaly.server.reconcile.ReconcileAnnex;
+import pay.tessaly.server.reconcile.LateFactCallbacks;
 import pay.tessaly.server.recovery.RecoveryStage;
 import pay.tessaly.server.shard.Kinds;
 import tools.jackson.core.JacksonException;
@@ -36,20 +35,22 @@ public record CallbackRoute(CallbackSecrets secrets) {
         GatewayOperation operation =
                 parse(() -> GatewayOperation.ofCallback(exchange.request().body()));
         OperationRef ref = new References(exchange.placement().clusterName()).parse(operation.reference());
-        if (ref != null && operation.isLateFact() && operation.status().equals("succeeded")) {
-            exchange.write(
-                    exchange.placement().owner(Kinds.of(ref), ref.owner()),
-                    ReconcileAnnex.addressed(new ReconcileCommand.TakeBack(parse(operation::movement), ref)),
-                    _ -> exchange.respond(TAKEN));
+        if (ref == null) {
+            exchange.respond(TAKEN);
+            return;
+        }
+        Runnable bookLateFact = () -> LateFactCallbacks.take(exchange, operation, ref, () -> exchange.respond(TAKEN));
+        if (operation.isLateFact()) {
+            bookLateFact.run();
         } else if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
                 && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
             // Without its fingerprint it is logged unasked, and might settle a call that waits for a search.
             exchange.respond(TAKEN);
-        } else if (ref != null && !operation.isLateFact() && operation.sighting() instanceof Sighting.Decided decided) {
+        } else if (operation.sighting() instanceof Sighting.Decided decided) {
             exchange.write(
                     exchange.placement().owner(Kinds.of(ref), ref.owner()),
                     settling(exchange, decided.toOutcome(ref), operation),
-                    _ -> exchange.respond(TAKEN));
+                    _ -> bookLateFact.run());
         } else {
             exchange.respond(TAKEN);
         }

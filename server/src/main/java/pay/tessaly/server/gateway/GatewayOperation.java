@@ -3,8 +3,6 @@ package pay.tessaly.server.gateway;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Locale;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.money.ledger.Split;
-import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.json.Json;
@@ -15,7 +13,6 @@ import tools.jackson.core.JsonToken;
 public record GatewayOperation(
         String id, String type, String reference, String status, String currency, long amount, String parent) {
     private static final int MAX_ID_CHARS = 32;
-    private static final int CURRENCY_CHARS = 3;
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
@@ -53,25 +50,6 @@ public record GatewayOperation(
             throw new MalformedException("an operation needs an id of 1 to 32 characters");
         }
         return id;
-    }
-
-    /** The money that it moved. Throws {@link MalformedException} unless it is of a type that moves any. */
-    public Movement movement() {
-        return movement(id, type, currency, amount, parent);
-    }
-
-    static Movement movement(String id, String type, String currency, long amount, String parent) {
-        Movement.Type known = Movement.Type.named(type);
-        if (known == null || currency.length() != CURRENCY_CHARS || amount < 0 || amount > Split.MAX_AMOUNT) {
-            throw new MalformedException(
-                    "an operation needs a known type, a currency code and an amount from 0 to " + Split.MAX_AMOUNT);
-        }
-        return new Movement(
-                checkedId(id),
-                known,
-                currency.toUpperCase(Locale.ROOT),
-                amount,
-                known.isLateFact() ? checkedId(parent) : "");
     }
 
     /** The gateway's name for the type of a call's operation. */
@@ -123,7 +101,7 @@ public record GatewayOperation(
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */
     public boolean isLateFact() {
-        return type.equals("chargeback") || type.equals("payout_return");
+        return type.equals("chargeback") || type.equals("chargeback_reversal") || type.equals("payout_return");
     }
 
     /** What it shows of the operation that has its reference. A late fact proves that its parent succeeded. */

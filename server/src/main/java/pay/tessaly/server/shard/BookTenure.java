@@ -133,6 +133,11 @@ abstract class BookTenure implements Tenure, Effects {
     }
 
     @Override
+    public void outdated(OperationRef ref) {
+        driver.withdraw(ref);
+    }
+
+    @Override
     public void settled(OperationRef ref) {
         driver.settled(ref);
         if (recovery != null) {

@@ -3,13 +3,9 @@ package pay.tessaly.simulation.reconcile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import pay.tessaly.gateway.OperationRecord;
-import pay.tessaly.gateway.OperationStatus;
 import pay.tessaly.gateway.OperationType;
 import pay.tessaly.simulation.Scenario;
 import pay.tessaly.simulation.world.Machine;
@@ -21,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Plants breaks, charges back, returns payouts and resolves breaks while nodes fail. In the end the breaks are exactly
+ * Plants breaks, draws {@link LateFacts} and resolves breaks while nodes fail. In the end the breaks are exactly
  * those planted, each late fact is booked once, and the clearing account equals the feed.
  */
 public final class Discrepancies implements Scenario {
@@ -41,6 +37,7 @@ public final class Discrepancies implements Scenario {
 
     private final World world;
     private final Timeline time;
+    private final LateFacts lateFacts;
 
     public Discrepancies(World world) {
         this.world = world;
@@ -53,7 +50,7 @@ public final class Discrepancies implements Scenario {
                                 "POST",
                                 "/sim/breaks",
                                 "{\"kinds\": [\"" + time.any(List.copyOf(CAUSES.keySet())) + "\"]}"));
-        time.repeat(1000, world::isFaulty, this::takeBack);
+        lateFacts = new LateFacts(world);
         time.repeat(
                 3000,
                 world::isFaulty,
@@ -68,47 +65,29 @@ public final class Discrepancies implements Scenario {
                                                 .call("POST", resolvePath(found), resolution(found), _ -> {}))));
     }
 
-    private void takeBack() {
-        List<OperationRecord> paid = succeeded()
-                .filter(operation -> operation.seller() != null
-                        && (operation.type() == OperationType.CAPTURE || operation.type() == OperationType.PAYOUT))
-                .filter(operation -> operation.checkout() != null || operation.payout() != null)
-                .toList();
-        if (!paid.isEmpty()) {
-            OperationRecord chosen = time.any(paid);
-            boolean capture = chosen.type() == OperationType.CAPTURE;
-            long amount = capture && time.chance(0.5) ? 1 + time.random().nextLong(chosen.amount()) : chosen.amount();
-            world.gateway()
-                    .control(
-                            "POST",
-                            capture ? "/sim/chargebacks" : "/sim/payout-returns",
-                            "{\"operation\": \"" + chosen.id() + "\", \"amount\": " + amount + '}');
-        }
-    }
-
-    private Stream<OperationRecord> succeeded() {
-        return world.gateway().operations().stream()
-                .filter(operation -> operation.status() == OperationStatus.SUCCEEDED);
-    }
-
     private static String resolvePath(JsonNode found) {
         return BREAKS + '/' + found.path("id").asString() + "/resolve";
     }
 
     private String resolution(JsonNode found) {
-        return "{\"note\": \"seen\", \"resolution\": \""
+        String direction = found.path("type").asString().equals("unknown")
+                ? "\"direction\": \"" + (found.at("/gateway/amount").asLong() > 0 ? "in" : "out") + "\", "
+                : "";
+        return '{' + direction + "\"note\": \"seen\", \"resolution\": \""
                 + (found.has("seller") && time.chance(0.5) ? "seller" : "write_off") + "\"}";
     }
 
     @Override
     public void inspect() {
         Violation.unless(time.passUntil(world.gateway()::isIdle, 120_000), "the gateway never came to rest");
+        lateFacts.awaitFailures();
         awaitRest();
         JsonNode planted = JSON.readTree(
                         world.gateway().control("GET", "/sim/breaks", "").body())
                 .path("planted");
         List<JsonNode> breaks = Trade.readAll(world, BREAKS + "?status=all&limit=3&after=", "", "breaks");
         List<String> found = breaks.stream()
+                .filter(each -> !LateFacts.isAboutLeg(each))
                 .map(each -> each.path("cause").asString()
                         + ' '
                         + each.path("gateway_operation").asString())
@@ -119,19 +98,22 @@ public final class Discrepancies implements Scenario {
                                 .map(each -> CAUSES.get(each.path("kind").asString())
                                         + ' '
                                         + each.path("operation").asString()),
-                        overRefunds())
+                        lateFacts.unknownRows().map(row -> "unknown_row " + row.id()))
                 .sorted()
                 .toList();
         Violation.unless(found.equals(expected), "the breaks should be %s, but are %s", expected, found);
         breaks.forEach(each -> time.count("break: " + each.path("cause").asString(), 1));
-        checkLateFacts();
+        lateFacts.checkLegBreaks(breaks.stream().filter(LateFacts::isAboutLeg).toList());
+        lateFacts.checkEntries();
         checkMetrics(Trade.readAll(world, BREAKS + "?after=", "", "breaks").size());
         for (JsonNode open : Trade.readAll(world, BREAKS + "?after=", "", "breaks")) {
             Reply reply = world.client().await("POST", resolvePath(open), resolution(open));
             Violation.unless(reply.isSuccess() || reply.status() == 409, "a break can't be resolved: %s", reply);
         }
         JsonNode status = awaitRest();
-        Map<String, Long> feed = feedTotals();
+        checkPosition(status);
+        Map<String, Long> feed = feedTotals(true);
+        lateFacts.outsideFeed().forEach((currency, net) -> feed.merge(currency, net, Long::sum));
         status.path("currencies")
                 .forEach(row -> feed.putIfAbsent(row.path("currency").asString(), 0L));
         Violation.unless(
@@ -164,71 +146,27 @@ public final class Discrepancies implements Scenario {
         }
     }
 
-    private Stream<String> overRefunds() {
-        List<OperationRecord> all = succeeded().toList();
-        return all.stream()
-                .filter(fact -> fact.type() == OperationType.CHARGEBACK)
-                .filter(fact -> all.stream()
-                                .filter(each ->
-                                        each.id().equals(fact.parent()) || Objects.equals(each.parent(), fact.parent()))
-                                .mapToLong(Discrepancies::net)
-                                .sum()
-                        < 0)
-                .map(fact -> "over_refunded " + fact.id());
-    }
-
-    private void checkLateFacts() {
-        List<JsonNode> journal = Trade.readAll(world, "/v1/journal?limit=1000&after=", "", "entries");
-        List<JsonNode> listed = Trade.readAll(world, "/v1/late-facts?limit=2&after=", "", "late_facts");
-        succeeded()
-                .filter(fact -> fact.type() == OperationType.CHARGEBACK || fact.type() == OperationType.PAYOUT_RETURN)
-                .forEach(fact -> {
-                    Predicate<JsonNode> isOwn =
-                            each -> each.path("gateway_operation").asString("").equals(fact.id());
-                    long cleared = journal.stream()
-                            .filter(isOwn)
-                            .flatMap(entry -> entry.path("postings").valueStream())
-                            .filter(posting ->
-                                    posting.path("account").asString().equals("gateway:clearing"))
-                            .mapToLong(posting -> posting.path("debit").asLong()
-                                    - posting.path("credit").asLong())
-                            .sum();
-                    Violation.unless(
-                            cleared == net(fact)
-                                    && listed.stream().filter(isOwn).count() == 1,
-                            "%s is booked as %d, or not listed once",
-                            fact,
-                            cleared);
-                    if (fact.type() == OperationType.PAYOUT_RETURN) {
-                        JsonNode payout =
-                                world.client().get("/v1/sellers/" + fact.seller() + "/payouts/" + fact.payout());
-                        Violation.unless(
-                                payout.path("status").asString().equals("returned"), "%s should be returned", payout);
-                    }
-                    time.count("late fact: " + fact.type(), 1);
-                });
-    }
-
-    private Map<String, Long> feedTotals() {
+    private Map<String, Long> feedTotals(boolean withUnknownRows) {
         return world.gateway()
                 .settlements()
                 .lines()
                 .skip(1)
                 .map(line -> line.split(","))
+                .filter(row -> withUnknownRows || !row[2].equals(OperationType.RESERVE_HOLD.label()))
                 .collect(Collectors.toMap(
                         row -> row[5],
-                        row -> Long.parseLong(row[6])
-                                * (row[2].equals("capture") || row[2].equals("payout_return") ? 1 : -1),
+                        row -> Long.parseLong(row[6]) * LateFacts.sign(row[2]),
                         Long::sum,
                         TreeMap::new));
     }
 
-    private static long net(OperationRecord operation) {
-        return switch (operation.type()) {
-            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> operation.amount();
-            case REFUND, PAYOUT, CHARGEBACK, FEE -> -operation.amount();
-            case AUTHORIZATION, VOID -> 0;
-        };
+    private void checkPosition(JsonNode status) {
+        Map<String, Long> shown = new TreeMap<>();
+        status.at("/feeds/0/balances")
+                .forEach(each -> shown.put(
+                        each.path("currency").asString(), each.path("amount").asLong()));
+        Map<String, Long> feed = feedTotals(false);
+        Violation.unless(shown.equals(feed), "the gateway holds %s, but its position is %s", feed, shown);
     }
 
     /** Each leader reports its own shards, so the scrapes add up only if no leader moved meanwhile. */
