@@ -14,6 +14,7 @@ public final class Journal implements Encodable {
     private final Balances balances;
     private final Days days;
     private long lastPostedAtMs;
+    private long floorMs;
 
     Journal(Archive archive, int accountsInMemory) {
         balances = new Balances(archive, accountsInMemory);
@@ -22,7 +23,8 @@ public final class Journal implements Encodable {
     }
 
     /** Returns the entry's position. Times never go back, so that entries can be searched by them. */
-    public long post(Entry entry, long nowMs) {
+    public long post(Entry entry, long commandMs) {
+        long nowMs = Math.max(commandMs, floorMs);
         if (Days.of(nowMs) > Days.of(lastPostedAtMs)) {
             days.start(Days.of(nowMs), balances.byCurrency());
         }
@@ -43,6 +45,15 @@ public final class Journal implements Encodable {
         }
         balances.save(accounts);
         return position;
+    }
+
+    /** No entry will ever be dated before this. */
+    public long closedBeforeMs() {
+        return Math.max(lastPostedAtMs, floorMs);
+    }
+
+    void closeBefore(long timeMs) {
+        floorMs = Math.max(floorMs, timeMs);
     }
 
     /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. */

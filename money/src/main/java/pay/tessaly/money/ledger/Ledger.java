@@ -64,6 +64,10 @@ public final class Ledger implements Book {
             case LedgerCommand.PayOut payOut -> payOut(payOut, true, nowMs, effects);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
+            case LedgerCommand.Close(long beforeMs) -> {
+                journal.closeBefore(Math.min(beforeMs, nowMs));
+                yield Verdict.OK;
+            }
         };
     }
 
@@ -219,6 +223,9 @@ public final class Ledger implements Book {
         finance.write(out);
         payouts.write(out);
         out.list(postedUpTo.entrySet(), (mark, to) -> to.number(mark.getKey()).number(mark.getValue()));
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            out.number(journal.closedBeforeMs());
+        }
     }
 
     @Override
@@ -228,6 +235,9 @@ public final class Ledger implements Book {
         payouts.load(in);
         for (int left = in.count(); left > 0; left--) {
             postedUpTo.put(in.count(), in.number());
+        }
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            journal.closeBefore(in.number());
         }
     }
 }

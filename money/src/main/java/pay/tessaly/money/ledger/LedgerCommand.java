@@ -3,6 +3,7 @@ package pay.tessaly.money.ledger;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.saga.Command;
@@ -15,6 +16,7 @@ public sealed interface LedgerCommand extends Command {
     int POST = 1;
     int PAY_OUT = 2;
     int TRY_PAY_OUT = 3;
+    int CLOSE = 10;
     int OF_FINANCE = 20;
 
     record Settle(Outcome outcome) implements LedgerCommand {
@@ -72,6 +74,19 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    /** From now on no entry is dated before this time, or before the command's own if that is earlier. */
+    record Close(long beforeMs) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(CLOSE).number(beforeMs);
+        }
+    }
+
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
         public void write(Encoder out) {
@@ -87,6 +102,7 @@ public sealed interface LedgerCommand extends Command {
             case POST -> new Post(in.count(), in.number(), in.number(), in.list(Entry::read));
             case PAY_OUT -> PayOut.read(in);
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
+            case CLOSE -> new Close(in.number());
             default -> throw MalformedException.unknown("ledger command", tag);
         };
     }

@@ -35,6 +35,9 @@ public sealed interface LedgerQuery extends Encodable {
 
     record TotalsAtEndOf(long day) implements LedgerQuery {}
 
+    /** Gives {@link Journal#closedBeforeMs}. */
+    record ClosedBefore() implements LedgerQuery {}
+
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
         return switch (this) {
@@ -57,6 +60,7 @@ public sealed interface LedgerQuery extends Encodable {
                     return out -> payout.write(out.text(payout.key()));
                 });
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
+            case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
         };
     }
 
@@ -78,6 +82,7 @@ public sealed interface LedgerQuery extends Encodable {
             case Payouts(String seller, long from, int limit) ->
                 out.number(4).text(seller).number(from).number(limit);
             case TotalsAtEndOf(long day) -> out.number(5).number(day);
+            case ClosedBefore() -> out.number(10);
         }
     }
 
@@ -92,6 +97,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 3 -> new BesideSales(in.text(), in.number(), in.count());
             case 4 -> new Payouts(in.text(), in.number(), in.count());
             case 5 -> new TotalsAtEndOf(in.number());
+            case 10 -> new ClosedBefore();
             default -> throw MalformedException.unknown("ledger query", tag);
         };
     }

@@ -4,12 +4,14 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.money.ledger.Account;
 import pay.tessaly.money.ledger.Journal;
 import pay.tessaly.money.ledger.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.server.finance.PeriodClose;
 import pay.tessaly.server.finance.Times;
 import pay.tessaly.server.json.Json;
 import pay.tessaly.server.shard.Kinds;
@@ -55,12 +57,22 @@ public final class BalanceRoutes {
 
     private static void trialBalance(Exchange exchange) {
         String asOf = exchange.target().parameter("as_of");
+        if (asOf == null) {
+            trialBalance(exchange, new Query.ShardTotals());
+            return;
+        }
+        long day = Times.pastDay("as_of", asOf, exchange.lane().loop().wallMs());
+        PeriodClose.await(
+                exchange,
+                exchange.placement().shards(Kinds.LEDGER),
+                TimeUnit.DAYS.toMillis(day + 1),
+                _ -> trialBalance(exchange, new Query.OfLedger(new LedgerQuery.TotalsAtEndOf(day))));
+    }
+
+    private static void trialBalance(Exchange exchange, Query totals) {
         sumShards(
                 exchange,
-                asOf == null
-                        ? new Query.ShardTotals()
-                        : new Query.OfLedger(new LedgerQuery.TotalsAtEndOf(Times.pastDay(
-                                "as_of", asOf, exchange.lane().loop().wallMs()))),
+                totals,
                 byCurrency -> exchange.json(
                         200,
                         json -> Json.objects(

@@ -65,15 +65,23 @@ public final class StatementRoutes {
                 new Span(spans[2], spans[3]),
                 Ledgers.limit(exchange),
                 isSecond(target, "order", "oldest", "newest"));
-        Ledgers.ask(exchange, Ledgers.of(exchange, seller), query, answer -> {
-            var view = new StatementView(
-                    exchange.placement(), Ledgers.of(exchange, seller).index(), query, Statement.read(answer));
-            if (csv) {
-                exchange.respond(view.csv());
-            } else {
-                exchange.json(200, view::json);
-            }
-        });
+        PeriodClose.await(
+                exchange,
+                List.of(Ledgers.of(exchange, seller)),
+                timesMs.to(),
+                closed -> Ledgers.ask(exchange, Ledgers.of(exchange, seller), query, answer -> {
+                    var view = new StatementView(
+                            exchange.placement(),
+                            Ledgers.of(exchange, seller).index(),
+                            query,
+                            Statement.read(answer),
+                            closed);
+                    if (csv) {
+                        exchange.respond(view.csv());
+                    } else {
+                        exchange.json(200, view::json);
+                    }
+                }));
     }
 
     private static boolean isSecond(Target target, String name, String usual, String second) {

@@ -23,7 +23,8 @@ import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
 /** A page of a statement, as JSON or CSV. */
-record StatementView(Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page) {
+record StatementView(
+        Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page, boolean closed) {
     private static final String CSV_TYPE = "text/csv; charset=utf-8";
     private static final String COLUMNS = "posted_at,entry,kind,checkout,reference,gateway_operation,reason,"
             + "currency,amount,fee,tax,payable_change,payable,in_transit\r\n";
@@ -39,6 +40,7 @@ record StatementView(Placement placement, int ledgerShard, LedgerQuery.Statement
     void json(JsonGenerator json) {
         json.writeStringProperty("seller", query.seller())
                 .writeStringProperty("currency", query.currency())
+                .writeBooleanProperty("closed", closed)
                 .writeNumberProperty("total_entries", page.whole().size());
         balances("opening", page.opening(), json);
         balances("closing", page.closing(), json);

@@ -130,6 +130,7 @@ schemas:
     properties:
       seller: {$ref: Id}
       currency: {$ref: Currency}
+      closed: {type: boolean, description: "Whether the period has ended, so that this statement can never change."}
       total_entries: {$ref: Count}
       opening: {$ref: SellerBalance}
       closing: {$ref: SellerBalance}
