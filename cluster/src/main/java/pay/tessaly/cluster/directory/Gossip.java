@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -26,6 +27,13 @@ sealed interface Gossip extends Encodable {
         static final long UNCHECKED = 0;
     }
 
+    /**
+     * From level V0_3 on, while the directory doesn't answer: the name of the node at the sender's address.
+     *
+     * @param others where it has heard the directory's replicas, if not where they are listed
+     */
+    record Whereabouts(String node, List<String> others, boolean wantsAnswer) implements Gossip {}
+
     record News(Placement placement) implements Gossip {}
 
     record Changed(Change change) implements Gossip {}
@@ -48,6 +56,8 @@ sealed interface Gossip extends Encodable {
                 out.number(3).text(founder).text(obstacle);
             case Found(Founding founding) -> founding.write(out.number(4));
             case Changed(Change change) -> change.write(out.number(5));
+            case Whereabouts(String node, List<String> others, boolean wantsAnswer) ->
+                out.number(8).text(node).list(others, (address, to) -> to.text(address)).flag(wantsAnswer);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) ->
@@ -70,6 +80,7 @@ sealed interface Gossip extends Encodable {
             case 5 -> new Changed(Change.read(in));
             case 6 -> new Ping(in.number(), in.number());
             case 7 -> new Pong(in.number(), in.number(), in.number(), in.number(), HealthReport.read(in));
+            case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

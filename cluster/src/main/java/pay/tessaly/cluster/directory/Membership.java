@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -49,7 +50,12 @@ public final class Membership {
     private final ClusterClock clock;
     private final PeerMonitor monitor;
     private final LeaseRenewal renewal;
+    private final DirectoryLocator locator;
     private GossipPeers peers;
+
+    /** The newest placement that is saved. The view has it with the locator's corrections. */
+    private @Nullable Placement saved;
+
     private long stepsWalked;
     private long askedForVersion;
 
@@ -68,23 +74,25 @@ public final class Membership {
         monitor = new PeerMonitor(lane.loop(), clock, lane.view().health());
         renewal = new LeaseRenewal(lane.loop(), lane.view().settings());
         pulse = new Pulse(lane, self, newestLevel, leaving, renewal);
+        locator = new DirectoryLocator(lane.loop(), self, seeds, this::send);
         peers = new GossipPeers(List.of(self.address()), 0);
-        Decoder saved = Format.NODE.read(disk, FILE);
-        if (saved != null) {
-            String name = saved.text();
+        Decoder file = Format.NODE.read(disk, FILE);
+        if (file != null) {
+            String name = file.text();
             if (!name.equals(self.name())) {
                 throw new IllegalArgumentException(
                         "the data folder belongs to the node " + name + ", not to " + self.name());
             }
-            lane.view().adopt(Placement.read(saved));
-            terms.check(lane.view().placement().settings());
-            learn(lane.view().placement());
+            saved = Placement.read(file);
+            lane.view().adopt(saved);
+            terms.check(saved.settings());
+            learn(saved);
         }
     }
 
     public void start() {
-        if (lane.view().hasPlacement()) {
-            follow();
+        if (saved != null) {
+            follow(saved);
             pulse.start();
         }
         tick();
@@ -94,7 +102,7 @@ public final class Membership {
     private void tick() {
         editions.tick();
         askedForVersion = 0;
-        if (!lane.view().hasPlacement()) {
+        if (saved == null) {
             greet(seeds);
             lobby.tick();
             return;
@@ -103,6 +111,9 @@ public final class Membership {
         if (hasPings()) {
             monitor.tick(peers.sample());
             renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
+            if (locator.tick(saved, pulse.isAnswered())) {
+                follow(saved);
+            }
         } else {
             clock.trustSystem();
         }
@@ -119,7 +130,9 @@ public final class Membership {
         }
     }
 
-    private void follow() {
+    private void follow(Placement placement) {
+        saved = placement;
+        lane.view().adopt(locator.correct(placement));
         peers = GossipPeers.of(lane.view().placement(), self);
         if (!hasPings()) {
             clock.trustSystem();
@@ -151,6 +164,11 @@ public final class Membership {
                 Placement base = editions.get(change.fromVersion());
                 if (base != null && change.toVersion() > editions.newestVersion()) {
                     offer(change.applyTo(base));
+                }
+            }
+            case Gossip.Whereabouts news -> {
+                if (saved != null) {
+                    locator.receive(saved, from, news);
                 }
             }
             case Gossip.Ping ping -> onPing(from, ping);
@@ -205,7 +223,7 @@ public final class Membership {
 
     private void receiveInLobby(String from, Gossip gossip) {
         switch (gossip) {
-            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _ -> lobby.greet(from);
+            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _, Gossip.Whereabouts _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
             case Gossip.Found(Founding founding) -> {
@@ -235,8 +253,7 @@ public final class Membership {
             save(disk, self.name(), placement);
             lane.loop().execute(() -> {
                 boolean first = !lane.view().hasPlacement();
-                lane.view().adopt(placement);
-                follow();
+                follow(placement);
                 greet(peers.audience());
                 if (first) {
                     peers.sample().forEach(this::ping);
@@ -269,8 +286,8 @@ public final class Membership {
     }
 
     static void save(Disk disk, String node, Placement placement) {
-        Encoder saved = new Encoder().text(node);
-        placement.write(saved);
-        Format.NODE.write(disk, FILE, placement.level().required(), saved);
+        Encoder file = new Encoder().text(node);
+        placement.write(file);
+        Format.NODE.write(disk, FILE, placement.level().required(), file);
     }
 }

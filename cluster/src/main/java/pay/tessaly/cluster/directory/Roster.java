@@ -120,6 +120,10 @@ final class Roster implements Health {
     }
 
     private long silentMs() {
-        return Math.max(MIN_SILENT_MS, 3 * periodMs());
+        return silentMs(placement.get());
+    }
+
+    static long silentMs(Placement placement) {
+        return Math.max(MIN_SILENT_MS, 3 * Pulse.periodMs(placement));
     }
 }

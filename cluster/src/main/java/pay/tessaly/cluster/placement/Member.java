@@ -30,6 +30,10 @@ public record Member(String name, String address, String zone, List<String> role
         return new Member(name, address, zone, roles, cores, newState);
     }
 
+    public Member at(String newAddress) {
+        return new Member(name, newAddress, zone, roles, cores, state);
+    }
+
     @Override
     public void write(Encoder out) {
         out.text(name)
