@@ -18,8 +18,8 @@ makes them a fair sample, which [the lease on keys](settings-lease.md), [the clo
 groups, so news is still pushed along the old offsets too.
 
 `GossipPeersTest` checks the graph at every size from 3 to 1,000: hops, peers a node, and convergence with no directory
-after three kinds of loss. Its first model left out the push, and took over 10 ticks at 664 nodes: all nodes walk in
-step, so a few steps can stay within the same groups. The `decisions` suite runs real nodes at 3 to 15.
+after three kinds of loss. Its first model left out the push, and took over 10 ticks at 664 nodes; with it, no size
+does. The `decisions` suite runs real nodes at 3 to 15.
 
 ## New addresses after a power cut
 

@@ -33,9 +33,9 @@ public final class Machine {
 
     private final World world;
     private final Timeline time;
-    private final Member member;
     private final int driftPerMillion;
     private final List<SimulatedLoop> loops = new ArrayList<>();
+    private Member member;
     private MemoryDisk disk;
     private NodeProcess process;
     private @Nullable Server server;
@@ -65,6 +65,11 @@ public final class Machine {
 
     String address() {
         return member.address();
+    }
+
+    /** For its next start. */
+    void setAddress(String address) {
+        member = member.at(address);
     }
 
     public MemoryDisk disk() {
@@ -112,7 +117,7 @@ public final class Machine {
         logWriter.delayTurns(logDelayUs);
         Host host = new Host(
                 List.<Loop>copyOf(loops),
-                (_, address, packet) -> world.wires().send(this, world.machineAt(address), packet),
+                (_, address, packet) -> world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
                 disk,
                 logWriter,
                 () -> started.newStrand(true));

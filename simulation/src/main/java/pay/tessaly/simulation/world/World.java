@@ -35,6 +35,7 @@ public final class World {
     private final CardGateway gateway;
     private final Client client;
     private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byName = new HashMap<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
@@ -78,6 +79,7 @@ public final class World {
         Machine machine =
                 new Machine(this, new Member(name, address(name), zone, roles, shape.lanes(), Member.State.ACTIVE));
         machines.add(machine);
+        byName.put(name, machine);
         byAddress.put(machine.address(), machine);
         return machine;
     }
@@ -91,12 +93,28 @@ public final class World {
         return machines().stream().limit(SEEDS).map(Machine::address).toList();
     }
 
-    Machine machineAt(String address) {
-        return requireNonNull(byAddress.get(address));
+    /** Its old one then leads nowhere. The machine must be down. */
+    public void giveNewAddress(Machine machine) {
+        byAddress.remove(machine.address());
+        machine.setAddress("new-" + machine.address());
+        byAddress.put(machine.address(), machine);
+    }
+
+    /** Both machines must be down. */
+    public void swapAddresses(Machine one, Machine other) {
+        String address = one.address();
+        one.setAddress(other.address());
+        other.setAddress(address);
+        byAddress.put(one.address(), one);
+        byAddress.put(other.address(), other);
+    }
+
+    Optional<Machine> machineAt(String address) {
+        return Optional.ofNullable(byAddress.get(address));
     }
 
     public Machine machine(String name) {
-        return machineAt(address(name));
+        return requireNonNull(byName.get(name));
     }
 
     /** All that aren't retired, up or not. */
