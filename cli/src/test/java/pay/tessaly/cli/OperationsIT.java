@@ -270,6 +270,21 @@ class OperationsIT {
         }
     }
 
+    @Test
+    void aNodeRefusesAnAdminKeyThatCouldBeGuessed() throws Exception {
+        assertThat(tpay(
+                        1,
+                        Map.of("TPAY_ADMIN_KEY", "fifteen-letters"),
+                        "node",
+                        "--name=n8",
+                        "--data=n8",
+                        "--join=127.0.0.1:1",
+                        "--http=127.0.0.1:1",
+                        "--listen=127.0.0.1:1",
+                        "--gateway=" + cluster.gatewayUrl()))
+                .contains("at least 16 characters");
+    }
+
     private interface Check {
         boolean holds(URI node) throws Exception;
     }

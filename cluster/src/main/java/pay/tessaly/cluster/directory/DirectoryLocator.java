@@ -101,7 +101,8 @@ final class DirectoryLocator {
 
     private static boolean isMisplaced(Placement listed, String node, String address) {
         int slot = listed.shard(Shard.DIRECTORY_ID).slotOf(node);
-        return slot != Shard.NO_SLOT && !listed.address(Shard.DIRECTORY_ID, slot).equals(address);
+        return slot != Shard.NO_SLOT
+                && !listed.address(Shard.DIRECTORY_ID, slot).equals(address);
     }
 
     private List<String> claimedAddresses() {

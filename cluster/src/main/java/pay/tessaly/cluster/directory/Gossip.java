@@ -57,7 +57,10 @@ sealed interface Gossip extends Encodable {
             case Found(Founding founding) -> founding.write(out.number(4));
             case Changed(Change change) -> change.write(out.number(5));
             case Whereabouts(String node, List<String> others, boolean wantsAnswer) ->
-                out.number(8).text(node).list(others, (address, to) -> to.text(address)).flag(wantsAnswer);
+                out.number(8)
+                        .text(node)
+                        .list(others, (address, to) -> to.text(address))
+                        .flag(wantsAnswer);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) ->

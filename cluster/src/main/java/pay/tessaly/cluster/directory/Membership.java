@@ -1,10 +1,10 @@
 package pay.tessaly.cluster.directory;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
@@ -223,7 +223,8 @@ public final class Membership {
 
     private void receiveInLobby(String from, Gossip gossip) {
         switch (gossip) {
-            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _, Gossip.Whereabouts _ -> lobby.greet(from);
+            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _, Gossip.Whereabouts _ ->
+                lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
             case Gossip.Found(Founding founding) -> {

@@ -46,7 +46,12 @@ public final class ScaleSuites {
                         new Suite(
                                 "node-health", UnfitNodes::shape, world -> payments(world, 500, new UnfitNodes(world))),
                         20),
-                new Listed(new Suite("new-addresses", NewAddresses::shape, world -> payments(world, 300, new NewAddresses(world))), 20),
+                new Listed(
+                        new Suite(
+                                "new-addresses",
+                                NewAddresses::shape,
+                                world -> payments(world, 300, new NewAddresses(world))),
+                        20),
                 new Listed(Large.suite(10), 1),
                 new Listed(Large.suite(100), 0),
                 new Listed(Large.suite(1000), 0));

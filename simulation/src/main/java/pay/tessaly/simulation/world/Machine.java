@@ -23,6 +23,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.server.Server;
 import pay.tessaly.server.ServerConfig;
+import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.gateway.WebhookSecret;
 
@@ -36,6 +37,7 @@ public final class Machine {
     private final int driftPerMillion;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private Member member;
+    private String clusterSecret = Client.ADMIN_KEY;
     private MemoryDisk disk;
     private NodeProcess process;
     private @Nullable Server server;
@@ -117,7 +119,8 @@ public final class Machine {
         logWriter.delayTurns(logDelayUs);
         Host host = new Host(
                 List.<Loop>copyOf(loops),
-                (_, address, packet) -> world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
+                (_, address, packet) ->
+                        world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
                 disk,
                 logWriter,
                 () -> started.newStrand(true));
@@ -142,7 +145,14 @@ public final class Machine {
                 Client.ADMIN_KEY,
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
-                world.shape().keyTtlMs());
+                world.shape().keyTtlMs(),
+                new Seal(clusterSecret),
+                false);
+    }
+
+    /** For its next start. */
+    void setClusterSecret(String secret) {
+        clusterSecret = secret;
     }
 
     /** Ends the process. What it wrote stays in the page cache. */
