@@ -13,12 +13,6 @@ public record ServerConfig(
         long gatewayKeyTtlMs,
         Seal seal,
         boolean accessLog) {
-    /** For nodes in one process, which have no cluster secret. */
-    public ServerConfig(
-            NodeConfig node, String adminKey, String gatewayKey, WebhookSecret webhookSecret, long gatewayKeyTtlMs) {
-        this(node, adminKey, gatewayKey, webhookSecret, gatewayKeyTtlMs, new Seal(adminKey), false);
-    }
-
     @Override
     public String toString() {
         return "ServerConfig[" + node + ", and secrets]";
