@@ -15,7 +15,7 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
         implements Encodable {
     public enum State {
         LOADING,
-        /** It may not vote or store anything until both peers have told it how far their logs go. */
+        /** It may not vote or store anything until every peer that is in has told it how far their logs go. */
         WAITING_FOR_PEERS,
         /** It and a peer have both lost data, so the shard can't be sure that it has everything. */
         HALTED,
@@ -25,7 +25,9 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
         COPYING,
         COPIED,
         /** Its seat has gone to another node. */
-        RETIRED;
+        RETIRED,
+        /** It may vote, and knows of no leader. Below V0_3 this reads as {@link #CATCHING_UP}. */
+        NO_LEADER;
 
         static final List<State> ALL = List.of(values());
     }

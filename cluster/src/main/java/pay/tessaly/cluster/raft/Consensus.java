@@ -70,6 +70,9 @@ public final class Consensus {
         /** Whether a log that ends here has all that this replica may have acknowledged before it started. */
         boolean isTrusted(LogPosition last);
 
+        /** False for a slot that is out of the quorums: see {@link pay.tessaly.cluster.store.QuorumMark}. */
+        boolean counts(int slot);
+
         List<Integer> succession();
     }
 
@@ -85,6 +88,7 @@ public final class Consensus {
     private final Followers followers;
     private final ElectionTimer elections;
     private final Patience patience;
+    private LogPosition inherited = LogPosition.EMPTY;
     private boolean isTakingAnswer;
     private long appendedMs;
     private long followedMs;
@@ -171,6 +175,20 @@ public final class Consensus {
         return followers.isAt(follower, log.last().index() - entries, loop.nowMs());
     }
 
+    /** For a leader: how long this follower has answered no append, counted from the election at most. */
+    public long silentForMs(int follower) {
+        return followers.silentForMs(follower, loop.nowMs());
+    }
+
+    public boolean hasAnsweredSince(int follower, long sinceMs) {
+        return followers.hasAnsweredSince(follower, sinceMs);
+    }
+
+    /** For a leader that has committed in its term: the last entry of the terms before. */
+    public LogPosition inherited() {
+        return inherited;
+    }
+
     /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
     public void replicate(byte[] batch) {
         patience.onProposed();
@@ -189,7 +207,7 @@ public final class Consensus {
     public void handOver(int successor) {
         int term = log.term();
         node.transferLeadership(Slot.ALL.get(successor))
-                .whenComplete((_, _) -> loop.execute(() -> {
+                .whenComplete((_, _) -> loop.schedule(patience.extraMs(), () -> {
                     if (isLeader() && log.term() == term) {
                         replicate(NO_COMMANDS);
                     }
@@ -211,14 +229,20 @@ public final class Consensus {
             case AppendEntriesSuccessResponse response -> log.whenDurable(() -> onAppended(from, response));
             case AppendEntriesFailureResponse response -> {
                 followers.answered(from, loop.nowMs());
-                node.handle(response);
+                // The library would take it as a confirmation of its leader.
+                if (owner.counts(from) || response.getTerm() > log.term()) {
+                    node.handle(response);
+                }
             }
             case InstallSnapshotRequest request -> onSnapshot(from, request);
             case PreVoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case VoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case TriggerLeaderElectionRequest _ when !owner.counts(slot) -> {}
             case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
+            case PreVoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
+            case VoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
             // The library stands as soon as a higher term makes it forget its leader, whose lease it may just have
             // renewed.
             case PreVoteResponse response
@@ -247,12 +271,16 @@ public final class Consensus {
         }
     }
 
+    private boolean mayStandWith(int voter) {
+        return owner.counts(slot) && owner.counts(voter);
+    }
+
     private void askForVotes() {
         others().forEach(other -> send(other, Messages.vote(self, log.term(), log.last(), true)));
     }
 
     private void vouchForFollowers(long heardWithinMs) {
-        others().filter(other -> followers.silentForMs(other, loop.nowMs()) < heardWithinMs)
+        others().filter(other -> owner.counts(other) && followers.silentForMs(other, loop.nowMs()) < heardWithinMs)
                 .forEach(other -> node.handle(Messages.signOfLife(Slot.ALL.get(other), log.term())));
     }
 
@@ -262,6 +290,9 @@ public final class Consensus {
 
     private void onAppended(int from, AppendEntriesSuccessResponse response) {
         followers.answered(from, loop.nowMs());
+        if (!owner.counts(from)) {
+            return;
+        }
         if (response.getTerm() == log.term()) {
             followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
         }
@@ -313,6 +344,9 @@ public final class Consensus {
             }
         };
         switch (message) {
+            // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
+            case AppendEntriesRequest request
+            when !request.getLogEntries().isEmpty() && !owner.counts(to) -> send(to, Messages.withoutEntries(request));
             case AppendEntriesRequest request
             when needsReleased(request) ->
                 send(
@@ -327,12 +361,17 @@ public final class Consensus {
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
             case InstallSnapshotResponse _ -> {}
             case PreVoteRequest _ when !elections.isMyTurn(owner.succession()) -> {}
-            case VoteResponse response
-            when response.isGranted() ->
+            case PreVoteResponse response when response.isGranted() -> {
+                elections.onPreVoteGranted(response.getTerm());
+                log.whenDurable(send);
+            }
+            case VoteResponse response when response.isGranted() -> {
+                long decidedMs = loop.nowMs();
                 log.whenDurable(() -> {
-                    elections.onVoteGranted(response.getTerm());
+                    elections.onVoteGranted(response.getTerm(), decidedMs);
                     send.run();
                 });
+            }
             default -> log.whenDurable(send);
         }
         if (message instanceof AppendEntriesSuccessResponse) {
@@ -359,7 +398,11 @@ public final class Consensus {
     }
 
     private void applyNext(long index, KeptBatches.Payload payload) {
+        LogPosition previous = log.applied();
         LogItem item = log.applyNext();
+        if (item.position().term() > previous.term()) {
+            inherited = previous;
+        }
         Invariant.check(
                 item.position().index() == index && item.batch() == payload.bytes(),
                 "the library's log is the stored one");

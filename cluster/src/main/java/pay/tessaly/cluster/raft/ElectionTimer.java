@@ -10,11 +10,13 @@ import pay.tessaly.cluster.store.ShardLog;
  *
  * <p>An election takes two fsyncs and a round trip, so any fixed timeout is too short for some machines, and they then
  * never elect anybody. Here silence ends no term: a candidate asks again. Only a refusal does, after a timeout that
- * doubles with each term in which nothing commits.
+ * doubles with each term in which nothing commits, and is never shorter than two of its own syncs.
  */
 final class ElectionTimer {
     static final long TIMEOUT_MS = 150;
+    private static final int COMMITS_REMEMBERED = 16;
     private static final int MAX_DOUBLINGS = 5;
+    private static final long MAX_SYNC_MS = 2000;
 
     /** How much later each slot in the line of succession stands for election. */
     private static final long TURN_MS = 250;
@@ -32,6 +34,10 @@ final class ElectionTimer {
     private int standsInTerm;
     private long stoodMs;
     private boolean refused;
+    private int encouragedInTerm;
+
+    /** How long its last vote, for itself or another, took to become durable. */
+    private long syncMs;
 
     ElectionTimer(int slot, Loop loop, ShardLog log) {
         this.slot = slot;
@@ -58,14 +64,25 @@ final class ElectionTimer {
         hasLeader = leader != Shard.NO_SLOT;
     }
 
+    /** One stall must not slow the elections of a disk that has long recovered, so it is forgotten commit by commit. */
     void onCommit() {
         termsWithoutCommit = 0;
+        syncMs -= Math.ceilDiv(syncMs, COMMITS_REMEMBERED);
+    }
+
+    /** The other replica will stand, but nobody hears of that until its disk has synced. */
+    void onPreVoteGranted(int forTerm) {
+        if (forTerm > encouragedInTerm) {
+            encouragedInTerm = forTerm;
+            deferUntilMs = Math.max(deferUntilMs, loop.nowMs() + syncMs + loop.random().nextLong(2 * syncMs + 1));
+        }
     }
 
     /** A vote has just left. Its candidate gets time to win, but only once, since it may never hear the answer. */
-    void onVoteGranted(int inTerm) {
+    void onVoteGranted(int inTerm, long decidedMs) {
         if (inTerm > votedInTerm) {
             votedInTerm = inTerm;
+            measureSync(decidedMs);
             deferUntilMs = loop.nowMs() + timeoutMs();
         }
     }
@@ -93,8 +110,10 @@ final class ElectionTimer {
         stoodMs = loop.nowMs();
         refused = false;
         log.whenDurable(() -> {
-            long timeoutMs = timeoutMs();
-            watch(candidacy, loop.nowMs() + timeoutMs + loop.random().nextLong(timeoutMs / 2), askAgain, startNextTerm);
+            measureSync(stoodMs);
+            // Rivals split the vote again unless they stand further apart than a sync takes.
+            long jitterMs = loop.random().nextLong(timeoutMs() / 2 + 4 * syncMs);
+            watch(candidacy, loop.nowMs() + timeoutMs() + jitterMs, askAgain, startNextTerm);
         });
     }
 
@@ -123,6 +142,10 @@ final class ElectionTimer {
     }
 
     private long timeoutMs() {
-        return TIMEOUT_MS << Math.clamp(termsWithoutCommit - 1, 0, MAX_DOUBLINGS);
+        return Math.max(2 * syncMs, TIMEOUT_MS << Math.clamp(termsWithoutCommit - 1, 0, MAX_DOUBLINGS));
+    }
+
+    private void measureSync(long sinceMs) {
+        syncMs = Math.min(loop.nowMs() - sinceMs, MAX_SYNC_MS);
     }
 }

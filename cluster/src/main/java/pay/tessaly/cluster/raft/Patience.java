@@ -43,6 +43,10 @@ final class Patience {
         }
     }
 
+    long extraMs() {
+        return extraMs;
+    }
+
     void end() {
         extraMs = 0;
     }

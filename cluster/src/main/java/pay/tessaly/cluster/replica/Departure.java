@@ -1,5 +1,9 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+
 /**
  * Whether a node is shutting down, and which of its leaders may go now. Busy ones go one at a time, since in a rolling
  * restart the peer that takes them has only just started. Any thread may use it.
@@ -9,6 +13,7 @@ public final class Departure {
     /** Service managers commonly kill a process 30 s after they asked it to stop. */
     static final long MAX_PACED_MS = 18_000;
 
+    private final Set<Integer> released = ConcurrentHashMap.newKeySet();
     private volatile boolean begun;
     private boolean pacing;
     private boolean heldBack;
@@ -21,6 +26,16 @@ public final class Departure {
 
     public boolean hasBegun() {
         return begun;
+    }
+
+    /** This node's replica of the shard would wait for no silent peer at its next start, or nothing can be done about it. */
+    void release(int shard) {
+        released.add(shard);
+    }
+
+    /** Whether the node should go on running for this replica's sake. */
+    public boolean waitsFor(ReplicaStatus replica) {
+        return replica.leading() || (replica.epoch() > 0 && !released.contains(replica.shard()));
     }
 
     /** A busy leader that is told yes must hand over. */

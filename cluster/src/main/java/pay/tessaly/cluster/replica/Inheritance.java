@@ -13,7 +13,8 @@ import pay.tessaly.cluster.service.Lane;
  * in the middle of a planned move. Without it, the {@link RestartRule} applies.
  *
  * <p>One peer must know the new epoch first. Otherwise the old host could come back from an old disk after it has
- * answered, and make a second majority with the other peer.
+ * answered, and make a second majority with the other peer. That witness and the old host must have each other in,
+ * or the old host could start again without hearing from it, or it from the old host's heir.
  */
 final class Inheritance {
     private static final long PATIENCE_MS = 2000;
@@ -25,7 +26,6 @@ final class Inheritance {
     private final int epoch;
     private final String lastHost;
     private final Consumer<@Nullable Testament> done;
-    private boolean fenced;
     private boolean over;
 
     /** @param done given null if there is none to be had in time */
@@ -44,12 +44,16 @@ final class Inheritance {
         placement
                 .shard(shard)
                 .peers(slot)
-                .forEach(peer -> ask(placement.address(shard, peer), Export.FENCE, _ -> {
-                    if (!fenced) {
-                        fenced = true;
-                        ask(lastHost, Export.TESTAMENT, answer -> end(Testament.read(answer)));
-                    }
-                }));
+                .forEach(peer -> ask(placement.address(shard, peer), Export.FENCE, _ -> onFenced(peer)));
+    }
+
+    private void onFenced(int witness) {
+        ask(lastHost, Export.TESTAMENT, answer -> {
+            Testament testament = Testament.read(answer);
+            if (!testament.mark().excludes(witness)) {
+                end(testament);
+            }
+        });
     }
 
     void stop() {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.store.QuorumMark;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -48,6 +49,8 @@ final class Leadership implements Leader {
     private final Encoder proposed = new Encoder();
     private List<Read> reads = new ArrayList<>();
     private @Nullable Round inFlight;
+    private @Nullable QuorumMark nextMark;
+    private boolean marking;
     private long confirmedMs;
     private long countedSinceMs;
     private int calls;
@@ -99,6 +102,17 @@ final class Leadership implements Leader {
         enqueue(proposed, null);
     }
 
+    /** Commits the mark as a round of its own, ahead of any batch. */
+    void mark(QuorumMark mark) {
+        nextMark = mark;
+        marking = true;
+        sendSoon();
+    }
+
+    boolean isMarking() {
+        return marking;
+    }
+
     private void enqueue(Encoder command, @Nullable Consumer<Answer> reply) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
             batches.add(new Batch(loop.nowMs()));
@@ -123,6 +137,11 @@ final class Leadership implements Leader {
         }
         if (afterRound != null) {
             afterRound.run();
+        } else if (nextMark != null) {
+            byte[] entry = nextMark.toEntry();
+            nextMark = null;
+            inFlight = new Round(loop.nowMs(), null, List.of());
+            consensus.replicate(entry);
         } else if (!batches.isEmpty() || !reads.isEmpty() || loop.nowMs() - confirmedMs > Consensus.LEASE_MS / 3) {
             Batch batch = batches.poll();
             inFlight = new Round(loop.nowMs(), batch, reads);
@@ -139,7 +158,11 @@ final class Leadership implements Leader {
     void apply(LogItem item, Service service) {
         Round round = requireNonNull(inFlight);
         confirmedMs = round.sentMs;
-        Batch.apply(item.batch(), service, requireNonNull(round.batch));
+        if (round.batch == null) {
+            marking = false;
+        } else {
+            Batch.apply(item.batch(), service, round.batch);
+        }
         finishRound();
     }
 

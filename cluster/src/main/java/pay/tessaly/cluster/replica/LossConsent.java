@@ -17,6 +17,7 @@ public final class LossConsent {
     private static final String FILE = "last-run";
 
     private final String name;
+    private final ForcedStart forcedStart = new ForcedStart();
     private final Set<Integer> shards = ConcurrentHashMap.newKeySet();
 
     /** @param name what accepts, at the next start, a loss that this run finds */
@@ -43,6 +44,11 @@ public final class LossConsent {
     /** True once for each shard at most, since a replica that starts again has met another fault. */
     boolean take(int shard) {
         return shards.remove(shard);
+    }
+
+    /** The lesser consent, which a running node can be given. */
+    public ForcedStart forcedStart() {
+        return forcedStart;
     }
 
     String name() {

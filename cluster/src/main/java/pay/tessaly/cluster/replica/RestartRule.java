@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.store.QuorumMark;
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +19,26 @@ import pay.tessaly.cluster.store.ShardLog;
  * <p>Anything that it once acknowledged, and that was committed, is in a peer's log. So it asks <em>both</em> peers
  * where their logs end, and takes the further as its floor. Until its own log gets there it supports only candidates
  * that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
+ *
+ * <p>It needn't hear from a peer that the other's fresh report says is out: see {@link QuorumMark}. Its own log can't
+ * excuse a peer, since an old disk may say that one is out which has long returned.
  */
 final class RestartRule {
     /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this seat, on this disk */
-    record Report(long nonce, int term, LogPosition last, boolean damaged) implements Encodable {
+    record Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) implements Encodable {
         @Override
         public void write(Encoder out) {
             last.write(out.number(nonce).number(term));
-            out.flag(damaged);
+            mark.write(out.flag(damaged));
         }
 
         static Report read(Decoder in) {
-            return new Report(in.number(), in.count(), LogPosition.read(in), in.flag());
+            return new Report(in.number(), in.count(), LogPosition.read(in), in.flag(), QuorumMark.read(in));
         }
     }
+
+    /** Puts a forced start beyond any term that the abandoned replica and an old disk's lost votes can have reached. */
+    private static final int FORCED_TERMS = 1000;
 
     private final ShardLog log;
     private final long nonce;
@@ -39,6 +47,8 @@ final class RestartRule {
     private @Nullable LogPosition floor;
     private boolean reached;
     private boolean halted;
+    private boolean movingIn;
+    private int abandoned = Shard.NO_SLOT;
 
     /** @param seat a number for the slot and its epoch, above 0 */
     RestartRule(ShardLog log, long nonce, int seat) {
@@ -57,7 +67,7 @@ final class RestartRule {
     }
 
     Report report(long askedWith) {
-        return new Report(askedWith, log.term(), log.last(), isDamaged());
+        return new Report(askedWith, log.term(), log.last(), isDamaged(), log.mark());
     }
 
     private boolean isDamaged() {
@@ -70,16 +80,18 @@ final class RestartRule {
             return;
         }
         reports.put(slot, report);
-        if (reports.size() < Shard.SLOTS - 1) {
+        abandoned = slot == abandoned ? Shard.NO_SLOT : abandoned;
+        if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
-        long damaged = reports.values().stream().filter(Report::damaged).count() + (isDamaged() ? 1 : 0);
+        long damaged = peers().filter(this::countsAsDamaged).count() + (isDamaged() ? 1 : 0);
         boolean unsure = mayHaveLostData && damaged > 1;
         LogPosition furthest = reports.values().stream().map(Report::last).reduce(LogPosition.EMPTY, LogPosition::max);
         if (floor == null) {
             halted = unsure;
             if (!halted) {
                 reports.values().forEach(each -> log.raiseTerm(each.term));
+                log.raiseTerm(log.term() + (lacksUnexcusedReport() ? FORCED_TERMS : 0));
                 floor = furthest;
             }
         } else if (!unsure && furthest.isBefore(floor)) {
@@ -87,6 +99,63 @@ final class RestartRule {
             // on.
             floor = furthest;
         }
+    }
+
+    private boolean hasEnoughReports() {
+        return peers().allMatch(peer -> reports.containsKey(peer) || isOut(peer) || peer == abandoned);
+    }
+
+    private boolean lacksUnexcusedReport() {
+        return peers().anyMatch(peer -> !reports.containsKey(peer) && !isOut(peer));
+    }
+
+    private boolean isOut(int peer) {
+        return peers().filter(other -> other != peer)
+                .mapToObj(reports::get)
+                .allMatch(report -> report != null && report.mark.saysOut(peer));
+    }
+
+    /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
+    private boolean countsAsDamaged(int peer) {
+        Report report = reports.get(peer);
+        return !isOut(peer) && (report == null || report.damaged);
+    }
+
+    /**
+     * The seat's old host may be running on, and saying that a peer is out. If a new host helped to bring that peer back,
+     * a third replica whose old disk had forgotten the move would believe the old host.
+     */
+    private boolean mustWaitForOthersToBeIn() {
+        return movingIn
+                && log.filledSeat() != seat
+                && abandoned == Shard.NO_SLOT
+                && reports.values().stream().anyMatch(report -> peers().anyMatch(report.mark::excludes));
+    }
+
+    private IntStream peers() {
+        return IntStream.range(0, Shard.SLOTS).filter(other -> other != seat % Shard.SLOTS);
+    }
+
+    /** Whether a move to this seat has yet to be cleared. Once it is, the seat has been filled, even if this disk forgot. */
+    void setMovingIn(boolean moving) {
+        movingIn = moving;
+    }
+
+    /** On an operator's word, this peer is waited for no longer. What only it and this replica's lost past held is lost. */
+    void abandon(int peer) {
+        abandoned = peer;
+        forget(peer);
+    }
+
+    /**
+     * Whether this replica has applied an entry that the leader who took it out was elected without. That takes a forced
+     * start on an old disk. Raft would never notice, since it takes applied entries to match.
+     */
+    boolean showsFork(Report report) {
+        return report.nonce == nonce
+                && !report.mark.isAllIn()
+                && log.applied().term() < report.mark.term()
+                && report.mark.inherited().isBefore(log.applied());
     }
 
     /** The slot has moved, so its old host's word no longer counts. */

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.store.QuorumMark;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 
 /** All that a replica had promised when it gave up its seat for good: its term, the epochs it knew, and its log's end. */
-record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPosition applied, List<LogItem> unapplied)
+record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPosition applied, List<LogItem> unapplied, QuorumMark mark)
         implements Encodable {
     /** It has to fit in a packet. A replica that is further behind leaves none. */
     private static final int MAX_BYTES = 4 << 20;
@@ -23,7 +24,7 @@ record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPositio
                 IntStream.range(0, Shard.SLOTS).mapToObj(log::epoch).toList();
         return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
                 ? null
-                : new Testament(slot, epoch, log.term(), epochs, log.applied(), unapplied);
+                : new Testament(slot, epoch, log.term(), epochs, log.applied(), unapplied, log.mark());
     }
 
     /** Returns false, and changes nothing, unless the log has applied at least as much as this one, and ends there. */
@@ -50,7 +51,7 @@ record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPositio
     public void write(Encoder out) {
         out.number(slot).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
         applied.write(out);
-        out.list(unapplied, LogItem::write);
+        mark.write(out.list(unapplied, LogItem::write));
     }
 
     static Testament read(Decoder in) {
@@ -60,6 +61,6 @@ record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPositio
                 in.count(),
                 in.list(Decoder::count),
                 LogPosition.read(in),
-                in.list(LogItem::read));
+                in.list(LogItem::read), QuorumMark.read(in));
     }
 }

@@ -1,5 +1,9 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.replica.PeerLink.Kind;
+import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.base.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -24,17 +28,14 @@ import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 
-/**
- * A replica in its seat: one slot of the group, under one epoch. Every letter between replicas carries the epochs that
- * its sender knows, so a replica that was replaced finds out, and is ignored, even if the directory is down.
- */
+/** A replica in its seat: one slot of the group, under one epoch. */
 final class Voter implements Consensus.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-    private static final int RAFT = 0;
-    private static final int PROBE = 1;
-    private static final int REPORT = 2;
-    /** From the preferred leader, which mustn't be handed the shard back. */
-    private static final int LEAVING = 3;
+
+    /** An election takes less. A replica that has had no leader for longer gains nothing by waiting to stop. */
+    private static final long LEADERLESS_MS = 3000;
+
+    private static final long EXCLUDED_MS = 500;
 
     private final Lane lane;
     private final Replicas.Shared shared;
@@ -45,10 +46,22 @@ final class Voter implements Consensus.Owner {
     private final int epoch;
     private final RestartRule rule;
     private final HandOver handOver;
+    private final PeerLink peers;
+    private final QuorumKeeper quorum;
     private final boolean acceptsLoss;
     private @Nullable Service service;
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
+    private long ledMs;
+    private long excludedUntilMs;
+    private ForcedStart.@Nullable Order lastOrder;
+    private long orderedMs;
+
+    /** The slot that an operator has given up, until it is out or answers. */
+    private int abandoned = Shard.NO_SLOT;
+
+    /** The mark that was in force then, if it kept out the only peer that is left. */
+    private QuorumMark overruled = QuorumMark.ALL_IN;
 
     Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
         this.lane = lane;
@@ -61,6 +74,11 @@ final class Voter implements Consensus.Owner {
         epoch = shard.seats().get(slot).epoch();
         acceptsLoss = shared.lossConsent().take(shardId);
         rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
+        peers = new PeerLink(lane, log, shardId, slot, epoch, this::onMoved);
+        quorum = new QuorumKeeper(lane.loop(), log, slot);
+        lastOrder = shared.lossConsent().forcedStart().latest();
+        ledMs = lane.loop().nowMs();
+        excludedUntilMs = ledMs;
     }
 
     /** Takes the seat over from its last host. It must come before {@link #resume}. */
@@ -85,7 +103,7 @@ final class Voter implements Consensus.Owner {
     void resume(Service current) {
         service = current;
         for (int each = 0; each < Shard.SLOTS; each++) {
-            learnEpoch(each, shard().seats().get(each).epoch());
+            peers.learnEpoch(each, shard().seats().get(each).epoch());
         }
         startIfAllowed();
     }
@@ -102,37 +120,90 @@ final class Voter implements Consensus.Owner {
     }
 
     private void startIfAllowed() {
-        if (consensus == null && service != null && rule.mayStart() && !isReplaced()) {
+        if (consensus == null && service != null && rule.mayStart() && !peers.isReplaced()) {
             consensus = new Consensus(slot, lane.loop(), log, this);
             consensus.start();
         }
     }
 
-    private boolean isReplaced() {
-        return log.epoch(slot) > epoch;
-    }
-
-    private void learnEpoch(int ofSlot, int heard) {
-        if (heard > log.epoch(ofSlot)) {
-            log.raiseEpoch(ofSlot, heard);
-            rule.forget(ofSlot);
-            if (isReplaced()) {
-                pause();
-            }
+    private void onMoved(int movedSlot) {
+        rule.forget(movedSlot);
+        if (peers.isReplaced()) {
+            pause();
         }
     }
 
     void tick() {
-        for (int peer = 0; peer < Shard.SLOTS && !rule.hasReachedFloor(); peer++) {
-            if (peer != slot) {
-                send(peer, PROBE, out -> out.number(rule.nonce()));
-            }
+        obeyOperator();
+        if (!rule.hasReachedFloor()) {
+            peers.broadcast(Kind.PROBE, out -> out.number(rule.nonce()));
+        }
+        if (hasLeader()) {
+            ledMs = lane.loop().nowMs();
+        }
+        if (shared.departure().hasBegun()) {
+            prepareToStop();
         }
         if (leadership != null && consensus != null) {
             leadership.tick();
+            considerMarking(leadership, consensus);
             considerHandingOver(leadership, consensus);
         } else if (shared.departure().hasBegun() && slot == shard().preferred()) {
-            shard().peers(slot).forEach(peer -> send(peer, LEAVING, _ -> {}));
+            peers.broadcast(Kind.LEAVING, _ -> {});
+        }
+    }
+
+    /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
+    private void prepareToStop() {
+        if (!hasMarks() || consensus == null || lane.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(slot)) {
+            shared.departure().release(shardId);
+        }
+        if (hasMarks() && leadership == null) {
+            peers.broadcast(Kind.STOPPING, _ -> {});
+        }
+    }
+
+    private boolean mayStop(int stopping) {
+        return leadership != null && consensus != null && quorum.mayStop(stopping, consensus, shard());
+    }
+
+    private void considerMarking(Leadership current, Consensus group) {
+        if (abandoned != Shard.NO_SLOT && (log.mark().excludes(abandoned) || group.hasAnsweredSince(abandoned, orderedMs))) {
+            abandoned = Shard.NO_SLOT;
+        } else if (abandoned != Shard.NO_SLOT) {
+            quorum.hurry();
+        }
+        QuorumMark next = hasMarks() && !current.isMarking() ? quorum.next(group, shard()) : null;
+        if (next != null) {
+            announce(next);
+            current.mark(next);
+        }
+        if (!log.mark().isAllIn()) {
+            peers.send(log.mark().slot(), Kind.EXCLUDED, _ -> {});
+        }
+    }
+
+    private void announce(QuorumMark next) {
+        if (next.stage() == QuorumMark.Stage.LEAVING) {
+            LOG.info("shard {} takes {} out of its quorums until it answers", shardId, shard().node(next.slot()));
+        } else if (next.stage() == QuorumMark.Stage.RETURNING) {
+            LOG.info("shard {} takes {} back into its quorums", shardId, shard().node(next.slot()));
+        }
+    }
+
+    private void obeyOperator() {
+        ForcedStart.Order order = shared.lossConsent().forcedStart().latest();
+        if (order == null || order == lastOrder) {
+            return;
+        }
+        lastOrder = order;
+        int gone = shard().slotOf(order.withoutNode);
+        if (gone != Shard.NO_SLOT && gone != slot && !hasLeader()) {
+            LOG.warn("shard {} goes on without {}, on an operator's word", shardId, order.withoutNode);
+            abandoned = gone;
+            orderedMs = lane.loop().nowMs();
+            rule.abandon(gone);
+            overruled = log.mark().excludes(gone) ? QuorumMark.ALL_IN : log.mark();
         }
     }
 
@@ -156,35 +227,12 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    private void send(int to, int type, Encodable body) {
-        if (!isReplaced()) {
-            lane.mail().send(lane.view().placement().address(shardId, to), Letter.Type.PEER, shardId, out -> {
-                out.number(slot)
-                        .number(to)
-                        .number(log.epoch(0))
-                        .number(log.epoch(1))
-                        .number(log.epoch(2));
-                body.write(out.number(type));
-            });
-        }
-    }
-
     void receive(Decoder letter) {
-        int from = letter.count();
-        int to = letter.count();
-        if (from >= Shard.SLOTS) {
-            throw MalformedException.unknown("slot", from);
-        }
-        int[] epochs = {letter.count(), letter.count(), letter.count()};
-        for (int each = 0; each < Shard.SLOTS; each++) {
-            learnEpoch(each, epochs[each]);
-        }
-        // A letter for this slot's last host is dropped too: it may answer something that this replica never said.
-        if (to != slot || isReplaced() || epochs[slot] < epoch || epochs[from] < log.epoch(from)) {
+        int from = peers.open(letter);
+        if (from == Shard.NO_SLOT) {
             return;
         }
-        int type = letter.count();
-        switch (type) {
+        switch (letter.choice(Kind.ALL)) {
             case RAFT -> {
                 if (consensus != null) {
                     consensus.receive(from, letter);
@@ -192,16 +240,31 @@ final class Voter implements Consensus.Owner {
             }
             case PROBE -> {
                 long nonce = letter.number();
-                log.whenDurable(() -> send(from, REPORT, rule.report(nonce)));
+                log.whenDurable(() -> peers.send(from, Kind.REPORT, rule.report(nonce)));
             }
-            case LEAVING -> handOver.postponeHandBack();
             case REPORT -> onReport(from, RestartRule.Report.read(letter));
-            default -> throw MalformedException.unknown("letter", type);
+            case LEAVING -> handOver.postponeHandBack();
+            case STOPPING -> {
+                if (mayStop(from)) {
+                    peers.send(from, Kind.MAY_STOP, _ -> {});
+                }
+            }
+            case EXCLUDED -> excludedUntilMs = lane.loop().nowMs() + EXCLUDED_MS;
+            case MAY_STOP -> {
+                if (shared.departure().hasBegun()) {
+                    shared.departure().release(shardId);
+                }
+            }
         }
     }
 
     private void onReport(int from, RestartRule.Report report) {
+        if (rule.showsFork(report)) {
+            throw new CorruptException("shard " + shardId + " went on without this replica, and without its last entries");
+        }
         boolean wasHalted = rule.isHalted();
+        Shard.Move move = shard().move();
+        rule.setMovingIn(move != null && move.slot() == slot);
         rule.onReport(from, report, lane.view().placement().isFounded() && !acceptsLoss);
         if (rule.isHalted() && !wasHalted) {
             LOG.error("""
@@ -214,7 +277,7 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public void send(int to, Encodable message) {
-        send(to, RAFT, message);
+        peers.send(to, Kind.RAFT, message);
     }
 
     @Override
@@ -271,6 +334,12 @@ final class Voter implements Consensus.Owner {
     }
 
     @Override
+    public boolean counts(int anySlot) {
+        QuorumMark mark = log.mark();
+        return !mark.excludes(anySlot) || mark.isOfSameAbsence(overruled);
+    }
+
+    @Override
     public List<Integer> succession() {
         return shard().succession();
     }
@@ -279,18 +348,29 @@ final class Voter implements Consensus.Owner {
         return consensus != null && consensus.isLeader();
     }
 
+    private boolean hasLeader() {
+        return consensus != null && consensus.leader() != Shard.NO_SLOT;
+    }
+
+    private boolean hasMarks() {
+        return lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+    }
+
     boolean holdsLease() {
         return leadership != null && leadership.holdsLease();
     }
 
     ReplicaStatus status() {
         State state;
-        if (isReplaced()) {
+        if (peers.isReplaced()) {
             state = State.RETIRED;
         } else if (consensus == null) {
             state = rule.isHalted() ? State.HALTED : State.WAITING_FOR_PEERS;
+        } else if (!hasLeader() && lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            state = State.NO_LEADER;
         } else {
-            state = rule.hasReachedFloor() && consensus.isCurrent() ? State.CURRENT : State.CATCHING_UP;
+            boolean isIn = counts(slot) && lane.loop().nowMs() >= excludedUntilMs;
+            state = rule.hasReachedFloor() && consensus.isCurrent() && isIn ? State.CURRENT : State.CATCHING_UP;
         }
         return new ReplicaStatus(shardId, state, epoch, isLeader(), lane.index(), 0);
     }

@@ -44,6 +44,11 @@ public record QuorumMark(Stage stage, int slot, int term, LogPosition inherited)
         return stage == Stage.OUT && slot == other;
     }
 
+    /** Whether both are stages of one slot's one time away. */
+    public boolean isOfSameAbsence(QuorumMark other) {
+        return slot == other.slot && term == other.term;
+    }
+
     /** The mark that follows this one, which names a slot. */
     public QuorumMark next() {
         return switch (stage) {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.store.QuorumMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -37,14 +38,14 @@ class RestartRuleTest {
     }
 
     private void hear(int slot, int term, long lastIndex, boolean damaged) {
-        rule.onReport(slot, new RestartRule.Report(NONCE, term, at(lastIndex), damaged), true);
+        rule.onReport(slot, new RestartRule.Report(NONCE, term, at(lastIndex), damaged, QuorumMark.ALL_IN), true);
     }
 
     @Test
     void startsOnlyOnFreshReportsOfBothPeersAndTakesTheirTerm() {
         start(5, true);
         hear(1, 7, 5, false);
-        rule.onReport(2, new RestartRule.Report(NONCE - 1, 1, at(5), false), true);
+        rule.onReport(2, new RestartRule.Report(NONCE - 1, 1, at(5), false, QuorumMark.ALL_IN), true);
         assertThat(rule.mayStart()).isFalse();
 
         rule.forget(1);
@@ -93,7 +94,7 @@ class RestartRuleTest {
         hear(2, 1, second ? 0 : 5, second);
         assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
 
-        rule.onReport(1, new RestartRule.Report(NONCE, 1, at(0), first), false);
+        rule.onReport(1, new RestartRule.Report(NONCE, 1, at(0), first, QuorumMark.ALL_IN), false);
         assertThat(rule.mayStart()).as("once a loss is accepted").isTrue();
     }
 
@@ -110,5 +111,37 @@ class RestartRuleTest {
         assertThat(new RestartRule(log, NONCE, SEAT + 1).report(1).damaged())
                 .as("in another seat")
                 .isTrue();
+    }
+
+    private void hear(int slot, QuorumMark.Stage stage, int markedSlot) {
+        var mark = new QuorumMark(stage, markedSlot, 1, at(5));
+        rule.onReport(slot, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEAVING,2,false", "OUT,2,true", "RETURNING,2,false", "OUT,0,false"})
+    void skipsOnlyAPeerThatTheOtherSaysIsOut(QuorumMark.Stage stage, int markedSlot, boolean starts) {
+        start(0, false);
+        hear(1, stage, markedSlot);
+        assertThat(rule.mayStart()).isEqualTo(starts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEAVING,2,false", "OUT,2,false", "RETURNING,2,false", "OUT,0,true"})
+    void aNewHostWaitsUntilTheOtherSeatsAreIn(QuorumMark.Stage stage, int markedSlot, boolean starts) {
+        start(0, false);
+        rule.setMovingIn(true);
+        hear(1, stage, markedSlot);
+        hear(2, 1, 5, false);
+        assertThat(rule.mayStart()).isEqualTo(starts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true"})
+    void anAbandonedPeerCountsAsLostData(boolean intact, boolean halts) {
+        start(intact ? 5 : 0, intact);
+        rule.abandon(2);
+        hear(1, 1, 5, false);
+        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
     }
 }
