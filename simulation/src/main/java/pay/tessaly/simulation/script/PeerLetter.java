@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.script;
 
+import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.world.Machine;
@@ -9,8 +11,10 @@ import pay.tessaly.simulation.world.Machine;
  *
  * @param arrival delivers it, each time that it is run
  */
-record PeerLetter(Machine from, Machine to, Kind kind, Runnable arrival) {
-    /** Raft's messages in the order of their tags, then the restart rule's. */
+record PeerLetter(Machine from, Machine to, Kind kind, boolean carriesMark, Runnable arrival) {
+    private static final int NUMBERS_BEFORE_ENTRIES = 5;
+
+    /** Raft's messages in the order of their tags, then a replica's others. */
     enum Kind {
         APPEND,
         APPENDED,
@@ -22,24 +26,37 @@ record PeerLetter(Machine from, Machine to, Kind kind, Runnable arrival) {
         VOTED,
         TAKE_OVER,
         PROBE,
-        REPORT;
+        REPORT,
+        LEAVING,
+        STOPPING,
+        MAY_STOP,
+        EXCLUDED
+    }
 
-        static Kind read(Decoder body) {
-            int slotsAndEpochs = 2 + Shard.SLOTS;
-            for (int skipped = 0; skipped < slotsAndEpochs; skipped++) {
-                body.count();
-            }
-            int type = body.count();
-            if (type > 0) {
-                return type == 1 ? PROBE : REPORT;
-            }
-            int _ = body.count();
-            return values()[body.count()];
+    static PeerLetter read(Machine from, Machine to, Decoder body, Runnable arrival) {
+        skip(2 + Shard.SLOTS, body);
+        int type = body.count();
+        if (type > 0) {
+            return new PeerLetter(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], false, arrival);
+        }
+        skip(1, body);
+        Kind kind = Kind.values()[body.count()];
+        return new PeerLetter(from, to, kind, kind == Kind.APPEND && hasMark(body), arrival);
+    }
+
+    private static boolean hasMark(Decoder append) {
+        skip(NUMBERS_BEFORE_ENTRIES, append);
+        return append.list(LogItem::read).stream().anyMatch(item -> QuorumMark.isMark(item.batch()));
+    }
+
+    private static void skip(int numbers, Decoder body) {
+        for (int skipped = 0; skipped < numbers; skipped++) {
+            body.number();
         }
     }
 
     boolean isRaft() {
-        return kind != Kind.PROBE && kind != Kind.REPORT;
+        return kind.compareTo(Kind.PROBE) < 0;
     }
 
     boolean involves(Machine machine) {

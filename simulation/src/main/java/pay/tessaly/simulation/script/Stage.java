@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.script;
 
+import pay.tessaly.cluster.Node;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,14 +22,16 @@ import pay.tessaly.simulation.world.World;
 
 /** The three replicas of the only checkout shard. A script decides which of their letters arrive, and when. */
 final class Stage {
-    private static final int SHARD = 1;
+    static final int SHARD = 1;
     private static final long SETTLE_MS = 500;
     private static final long PATIENCE_MS = 20_000;
 
     private final World world;
     private final Timeline time;
     private final List<PeerLetter> sent = new ArrayList<>();
+    private final Map<Integer, Node> leaderOfTerm = new HashMap<>();
     private Predicate<PeerLetter> passes = _ -> true;
+    private Predicate<Machine> hearsOthers = _ -> true;
 
     Stage(World world) {
         this.world = world;
@@ -47,11 +52,7 @@ final class Stage {
                         .number(cluster)
                         .raw(bytes, 0, bytes.length)
                         .toBytes();
-                sent.add(new PeerLetter(
-                        from,
-                        to,
-                        PeerLetter.Kind.read(letter.body()),
-                        () -> time.afterUs(1, () -> to.receive(from, alone))));
+                sent.add(PeerLetter.read(from, to, letter.body(), () -> time.afterUs(1, () -> to.receive(from, alone))));
                 boolean passing = passes.test(sent.getLast());
                 time.trace(() -> "%s %s %s to %s"
                         .formatted(
@@ -62,6 +63,8 @@ final class Stage {
                 if (!passing) {
                     continue;
                 }
+            } else if (!hearsOthers.test(to)) {
+                continue;
             }
             kept.raw(bytes, 0, bytes.length);
         }
@@ -71,6 +74,11 @@ final class Stage {
     /** From now on, only these letters arrive by themselves. */
     void letThrough(Predicate<PeerLetter> which) {
         passes = which;
+    }
+
+    /** From now on, only these machines get any letters but those between the three replicas. */
+    void keepInformed(Predicate<Machine> which) {
+        hearsOthers = which;
     }
 
     /** Lets time pass until such a letter is sent. */
@@ -97,13 +105,20 @@ final class Stage {
     }
 
     private void checkLeaders() {
+        for (Machine machine : world.machines()) {
+            replicaOf(machine)
+                    .filter(Inspection::leading)
+                    .forEach(leader -> Violation.unless(
+                            leaderOfTerm.computeIfAbsent(leader.term(), _ -> machine.node()) == machine.node(),
+                            "term %s has two leaders",
+                            leader.term()));
+        }
         List<Inspection> leaders = world.machines().stream()
                 .flatMap(Stage::replicaOf)
                 .filter(Inspection::leading)
                 .toList();
         for (Inspection one : leaders) {
             for (Inspection other : leaders) {
-                Violation.unless(one == other || one.term() != other.term(), "term %s has two leaders", one.term());
                 Violation.unless(
                         !one.leased() || other.term() <= one.term(), "a leader was elected within another's lease");
             }
@@ -112,7 +127,7 @@ final class Stage {
 
     /** Waits until no hand-over is to come. */
     void settle() {
-        Shard shard = world.placement().orElseThrow().shard(SHARD);
+        Shard shard = shard();
         Machine preferred = world.machine(shard.seats().get(shard.preferred()).node());
         await(() -> holdsLease(preferred) && world.isReady(), "the preferred leader");
         passMs(SETTLE_MS);
@@ -124,6 +139,10 @@ final class Stage {
         return world.machines().stream().filter(Stage::holdsLease).findFirst().orElseThrow();
     }
 
+    Shard shard() {
+        return world.placement().orElseThrow().shard(SHARD);
+    }
+
     static boolean leads(Machine machine) {
         return replicaOf(machine).anyMatch(Inspection::leading);
     }
@@ -133,7 +152,8 @@ final class Stage {
     }
 
     Machine anyBut(Machine... taken) {
-        return time.any(world.machines().stream()
+        return time.any(shard().seats().stream()
+                .map(seat -> world.machine(seat.node()))
                 .filter(machine -> !List.of(taken).contains(machine))
                 .toList());
     }
