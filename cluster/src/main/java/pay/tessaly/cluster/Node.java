@@ -24,9 +24,9 @@ import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Member;
-import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Departure;
+import pay.tessaly.cluster.replica.ForcedStart;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
@@ -260,10 +260,10 @@ public final class Node {
         return membership.found(founding);
     }
 
-    /** Starts handing every shard that this node leads to a peer. Returns whether it leads none any more. */
+    /** Starts handing its shards over, and having their silent replicas taken out. Returns whether the node may stop. */
     public boolean leave() {
         departure.begin();
-        return view.replicas().values().stream().noneMatch(ReplicaStatus::leading);
+        return view.replicas().values().stream().noneMatch(departure::waitsFor);
     }
 
     /** Whether, since the last call, a busy shard has been kept here so that its successor gets one at a time. */
@@ -282,6 +282,10 @@ public final class Node {
 
     public DamageCounts damage() {
         return storage.damage();
+    }
+
+    public ForcedStart forcedStart() {
+        return shared.lossConsent().forcedStart();
     }
 
     public Survey survey() {

@@ -361,11 +361,13 @@ public final class Consensus {
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
             case InstallSnapshotResponse _ -> {}
             case PreVoteRequest _ when !elections.isMyTurn(owner.succession()) -> {}
-            case PreVoteResponse response when response.isGranted() -> {
+            case PreVoteResponse response
+            when response.isGranted() -> {
                 elections.onPreVoteGranted(response.getTerm());
                 log.whenDurable(send);
             }
-            case VoteResponse response when response.isGranted() -> {
+            case VoteResponse response
+            when response.isGranted() -> {
                 long decidedMs = loop.nowMs();
                 log.whenDurable(() -> {
                     elections.onVoteGranted(response.getTerm(), decidedMs);

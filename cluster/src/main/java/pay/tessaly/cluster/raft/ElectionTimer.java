@@ -74,7 +74,8 @@ final class ElectionTimer {
     void onPreVoteGranted(int forTerm) {
         if (forTerm > encouragedInTerm) {
             encouragedInTerm = forTerm;
-            deferUntilMs = Math.max(deferUntilMs, loop.nowMs() + syncMs + loop.random().nextLong(2 * syncMs + 1));
+            deferUntilMs =
+                    Math.max(deferUntilMs, loop.nowMs() + syncMs + loop.random().nextLong(2 * syncMs + 1));
         }
     }
 

@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.placement.ReplicaStatus;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 
 /**
  * Whether a node is shutting down, and which of its leaders may go now. Busy ones go one at a time, since in a rolling

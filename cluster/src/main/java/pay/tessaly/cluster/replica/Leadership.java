@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.store.QuorumMark;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.service.Tenure;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.Storage;
 
 /**

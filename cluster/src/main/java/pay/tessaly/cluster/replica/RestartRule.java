@@ -1,15 +1,15 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.store.QuorumMark;
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**

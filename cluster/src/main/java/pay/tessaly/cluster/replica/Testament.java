@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.store.QuorumMark;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +9,18 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /** All that a replica had promised when it gave up its seat for good: its term, the epochs it knew, and its log's end. */
-record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPosition applied, List<LogItem> unapplied, QuorumMark mark)
+record Testament(
+        int slot,
+        int epoch,
+        int term,
+        List<Integer> epochs,
+        LogPosition applied,
+        List<LogItem> unapplied,
+        QuorumMark mark)
         implements Encodable {
     /** It has to fit in a packet. A replica that is further behind leaves none. */
     private static final int MAX_BYTES = 4 << 20;
@@ -61,6 +68,7 @@ record Testament(int slot, int epoch, int term, List<Integer> epochs, LogPositio
                 in.count(),
                 in.list(Decoder::count),
                 LogPosition.read(in),
-                in.list(LogItem::read), QuorumMark.read(in));
+                in.list(LogItem::read),
+                QuorumMark.read(in));
     }
 }

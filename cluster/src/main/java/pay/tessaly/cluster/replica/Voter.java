@@ -1,9 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.host.CorruptException;
-import pay.tessaly.cluster.replica.PeerLink.Kind;
-import pay.tessaly.cluster.store.QuorumMark;
-import pay.tessaly.base.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -13,11 +9,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.route.Malformed;
@@ -26,6 +25,7 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /** A replica in its seat: one slot of the group, under one epoch. */
@@ -168,7 +168,8 @@ final class Voter implements Consensus.Owner {
     }
 
     private void considerMarking(Leadership current, Consensus group) {
-        if (abandoned != Shard.NO_SLOT && (log.mark().excludes(abandoned) || group.hasAnsweredSince(abandoned, orderedMs))) {
+        if (abandoned != Shard.NO_SLOT
+                && (log.mark().excludes(abandoned) || group.hasAnsweredSince(abandoned, orderedMs))) {
             abandoned = Shard.NO_SLOT;
         } else if (abandoned != Shard.NO_SLOT) {
             quorum.hurry();
@@ -260,7 +261,8 @@ final class Voter implements Consensus.Owner {
 
     private void onReport(int from, RestartRule.Report report) {
         if (rule.showsFork(report)) {
-            throw new CorruptException("shard " + shardId + " went on without this replica, and without its last entries");
+            throw new CorruptException(
+                    "shard " + shardId + " went on without this replica, and without its last entries");
         }
         boolean wasHalted = rule.isHalted();
         Shard.Move move = shard().move();

@@ -19,7 +19,9 @@ public final class ReplicaCensus implements Topic<ReplicaCensus.Replies> {
     public record Replies(Map<String, List<ReplicaStatus>> byNode) implements Encodable {
         @Override
         public void write(Encoder out) {
-            out.list(byNode.entrySet(), (node, to) -> to.text(node.getKey()).list(node.getValue(), ReplicaStatus::write));
+            out.list(
+                    byNode.entrySet(),
+                    (node, to) -> to.text(node.getKey()).list(node.getValue(), ReplicaStatus::write));
         }
     }
 

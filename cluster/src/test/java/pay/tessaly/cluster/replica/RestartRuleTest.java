@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.store.QuorumMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.Logs;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 class RestartRuleTest {

@@ -1,9 +1,9 @@
 package pay.tessaly.simulation.script;
 
-import pay.tessaly.cluster.store.QuorumMark;
-import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.simulation.world.Machine;
 
 /**

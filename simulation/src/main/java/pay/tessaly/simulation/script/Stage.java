@@ -1,17 +1,17 @@
 package pay.tessaly.simulation.script;
 
-import pay.tessaly.cluster.Node;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.route.Letter;
@@ -52,7 +52,8 @@ final class Stage {
                         .number(cluster)
                         .raw(bytes, 0, bytes.length)
                         .toBytes();
-                sent.add(PeerLetter.read(from, to, letter.body(), () -> time.afterUs(1, () -> to.receive(from, alone))));
+                sent.add(PeerLetter.read(
+                        from, to, letter.body(), () -> time.afterUs(1, () -> to.receive(from, alone))));
                 boolean passing = passes.test(sent.getLast());
                 time.trace(() -> "%s %s %s to %s"
                         .formatted(
