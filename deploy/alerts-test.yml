@@ -21,6 +21,7 @@ tests:
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '0+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '30000000+0x200'}
+      - {series: 'tpay_last_backup_timestamp_seconds', values: '60+0x200'}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
@@ -47,8 +48,9 @@ tests:
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '86400+0x200'}
+      - {series: 'tpay_last_backup_timestamp_seconds', values: '-100000+0x200'}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 15
+          - value: 16

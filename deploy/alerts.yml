@@ -136,3 +136,12 @@ groups:
         annotations:
           summary: 'A certificate of {{ $labels.instance }} expires within three weeks'
           runbook: docs/runbook.md#certificateexpiring
+
+      - alert: BackupOld
+        expr: 'max(tpay_last_backup_timestamp_seconds) == 0 or time() - max(tpay_last_backup_timestamp_seconds) > 26 * 3600'
+        for: 1h
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'No backup has been completed in the last 26 hours'
+          runbook: docs/runbook.md#backupold

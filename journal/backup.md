@@ -27,6 +27,8 @@ old name, so references stay the same.
 
 ## Not paying twice
 
+[Recovery as one mode](recovery.md) has since changed when payouts resume, and where these searches are made.
+
 The driver already searches before it sends a call whose key may have expired. A restored cluster treats every call as
 that old. If a checkout has no authorization at the gateway it has nothing else there, so a new checkout costs one search.
 

@@ -30,9 +30,12 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing) {
         return hasJudged(0);
     }
 
-    /** Whether that also holds for the requests that were still on their way then. */
+    /**
+     * Whether that also holds for the requests that were still on their way then, and a client that is sending a failed
+     * request again can have had its final refusal. Otherwise its next try would be taken as new.
+     */
     boolean isComplete() {
-        return hasJudged(IN_FLIGHT_MS);
+        return hasJudged(IN_FLIGHT_MS) && absenceIsProof();
     }
 
     private boolean hasJudged(long afterPromotionMs) {

@@ -49,7 +49,7 @@ final class Searches {
         add(new Search(ref, isWanted, then, FIRST_PAUSE_MS));
     }
 
-    /** At most how long ago the cluster was promoted, by this leader's steady clock. */
+    /** At least how long ago the cluster was promoted, by this leader's steady clock. */
     long sincePromotionMs() {
         return promotedMs == NEVER ? 0 : lane.loop().nowMs() - promotedMs;
     }
