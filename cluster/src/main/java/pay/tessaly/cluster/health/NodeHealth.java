@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeHealth {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
 
+    private final Set<String> checks = new ConcurrentSkipListSet<>();
     private final Map<String, String> failing = new ConcurrentSkipListMap<>();
     private final Set<String> neverPassed = new ConcurrentSkipListSet<>();
     private volatile String impairment = "";
@@ -31,16 +32,23 @@ public final class NodeHealth {
      * @param detail what is wrong, with no secret in it, since {@code /readyz} needs no key
      */
     public void fail(String check, String detail) {
+        checks.add(check);
         if (failing.put(check, detail) == null) {
             LOG.warn("the health check {} fails: {}", check, detail);
         }
     }
 
     public void pass(String check) {
+        checks.add(check);
         if (failing.remove(check) != null) {
             LOG.info("the health check {} passes again", check);
         }
         neverPassed.remove(check);
+    }
+
+    /** All that have had a result. */
+    public List<String> checks() {
+        return List.copyOf(checks);
     }
 
     /** Whether this node should lead no shard. */

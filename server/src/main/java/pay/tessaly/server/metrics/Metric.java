@@ -30,7 +30,9 @@ public enum Metric {
     FSYNC_DURATION(
             Type.TIMES, "Time that a sync of a file took. Nearly all are the log's, which every write waits for."),
     STORAGE_DAMAGE(Type.COUNTER, "Damage that was found in the data folder, unreadable sectors included.", "part"),
-    STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part");
+    STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part"),
+    HEALTH_CHECK_FAILING(Type.GAUGE, "1 while this node fails the health check.", "check"),
+    NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready.");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -2,6 +2,7 @@ package pay.tessaly.server.metrics;
 
 import java.util.List;
 import java.util.function.Consumer;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -44,6 +45,11 @@ public record NodeMeters(List<Loop> loops, List<Meters> lanes, Disk disk) {
 
     private static void addClusterGauges(View view, Readings readings) {
         Placement placement = view.placement();
+        HealthReport health = view.health().report();
+        view.health()
+                .checks()
+                .forEach(check -> readings.add(Metric.HEALTH_CHECK_FAILING, health.fails(check) ? 1 : 0, check));
+        readings.add(Metric.NODE_IMPAIRED, health.impaired() ? 1 : 0);
         for (ReplicaStatus.State state : ReplicaStatus.State.values()) {
             readings.add(Metric.REPLICAS, 0, Json.name(state));
         }

@@ -96,6 +96,17 @@ final class UnfitNodes implements Scenario {
             String why = machine.node().whyNotReady();
             Violation.unless(machine == victim ? why.contains(check) : why.isEmpty(), "%s says: %s", machine, why);
         }
+        world.client()
+                .call(
+                        victim,
+                        "GET",
+                        "/metrics",
+                        "",
+                        reply -> Violation.unless(
+                                reply.body().asString().contains("tpay_health_check_failing{check=\"" + check + "\"} 1")
+                                        && reply.body().asString().contains("tpay_node_impaired 1"),
+                                "the metrics don't say why: %s",
+                                reply));
         world.client().call("GET", "/v1/cluster", "", reply -> {
             for (JsonNode node : reply.body().path("nodes")) {
                 boolean isVictim = node.path("name").asString().equals(victim.name());
