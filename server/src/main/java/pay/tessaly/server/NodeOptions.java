@@ -22,7 +22,7 @@ import pay.tessaly.http.Identity;
 import pay.tessaly.server.access.Seal;
 import pay.tessaly.server.api.Valid;
 import pay.tessaly.server.console.SandboxRoutes;
-import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.GatewayScheduler;
 import pay.tessaly.server.gateway.GatewayTerms;
 import pay.tessaly.server.gateway.WebhookSecret;
 import pay.tessaly.server.shard.Kinds;
@@ -189,7 +189,7 @@ final class NodeOptions {
                 .get("smhd".indexOf(parts.group(2)));
         long ttlMs = unit.toMillis(Long.parseLong(parts.group(1)));
         require(
-                ttlMs >= GatewayDesk.MIN_KEY_TTL_MS,
+                ttlMs >= GatewayScheduler.MIN_KEY_TTL_MS,
                 "--gateway-key-ttl must be at least 40s, since a request can be held up for 30");
         return ttlMs;
     }

@@ -16,13 +16,15 @@ import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.server.admission.GatewayCapacity;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.api.Api;
 import pay.tessaly.server.api.Route;
 import pay.tessaly.server.backup.ResentTransfers;
 import pay.tessaly.server.events.EventAnnex;
 import pay.tessaly.server.events.Receiver;
-import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.CallTimeouts;
+import pay.tessaly.server.gateway.GatewayScheduler;
 import pay.tessaly.server.gateway.GatewayTerms;
 import pay.tessaly.server.gateway.GatewayWatch;
 import pay.tessaly.server.gateway.HttpGateway;
@@ -38,11 +40,12 @@ import pay.tessaly.server.shard.Kinds;
 public final class Server {
     private final ServerConfig config;
     private final IntFunction<List<HttpGateway.Endpoint>> endpoints;
-    private final Map<Integer, GatewayDesk> desks = new ConcurrentHashMap<>();
+    private final Map<Integer, GatewayScheduler> desks = new ConcurrentHashMap<>();
     private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
     private final Receiver.Factory receivers;
     private final Executor feedSorter;
     private final Semaphore verifying = new Semaphore(1);
+    private final GatewayCapacity gatewayCapacity;
     private final NodeMeters meters;
     private final Node node;
     private final @Nullable GatewayWatch watch;
@@ -69,6 +72,7 @@ public final class Server {
         this.endpoints = endpoints;
         this.receivers = receivers;
         feedSorter = host.workers().get();
+        gatewayCapacity = new GatewayCapacity(host.loops().getFirst().nowMs());
         meters = new NodeMeters(host);
         node = new Node(
                 config.node(),
@@ -84,12 +88,15 @@ public final class Server {
     }
 
     /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
-    private GatewayDesk deskOf(Lane lane) {
+    private GatewayScheduler deskOf(Lane lane) {
         return desks.computeIfAbsent(lane.index(), index -> {
             References references = new References(lane.view().placement().clusterName());
-            return new GatewayDesk(
+            CallTimeouts timeouts = new CallTimeouts(lane.loop());
+            return new GatewayScheduler(
                     lane.loop(),
-                    new HttpGateway(endpointsOf(lane), config.gatewayKey(), references),
+                    new HttpGateway(endpointsOf(lane), config.gatewayKey(), references, timeouts),
+                    gatewayCapacity,
+                    timeouts,
                     () -> GatewayTerms.agreedKeyTtlMs(
                             config.gatewayKeyTtlMs(), lane.view().placement().settings()),
                     meters.of(lane));

@@ -1,11 +1,14 @@
 package pay.tessaly.server;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 import pay.tessaly.cluster.host.Loop;
 
-/** Runs tasks at once and timers never. A test sets its clock. */
+/** Runs tasks at once and timers only when a test says so. The test sets its clock. */
 public final class SteppedLoop implements Loop {
+    private final List<Runnable> timers = new ArrayList<>();
     public long nowMs;
 
     @Override
@@ -14,7 +17,16 @@ public final class SteppedLoop implements Loop {
     }
 
     @Override
-    public void schedule(long delayMs, Runnable task) {}
+    public void schedule(long delayMs, Runnable task) {
+        timers.add(task);
+    }
+
+    /** Runs those that are set now, due or not. */
+    public void runTimers() {
+        List<Runnable> set = List.copyOf(timers);
+        timers.clear();
+        set.forEach(Runnable::run);
+    }
 
     @Override
     public long nowMs() {

@@ -109,7 +109,7 @@ public final class Order implements Encodable {
         return details().legs;
     }
 
-    int legCount() {
+    public int legCount() {
         return legCount;
     }
 

@@ -10,6 +10,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.server.access.ApiKey;
 import pay.tessaly.server.access.Keyring;
 import pay.tessaly.server.access.Scope;
+import pay.tessaly.server.admission.AdmissionController;
 import pay.tessaly.server.metrics.Meters;
 
 /** Finds a request's route, checks its key, and runs it. */
@@ -19,22 +20,21 @@ public final class Api {
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;
-    private final Queues queues;
+    private final AdmissionController admission;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
         this.routes = List.copyOf(routes);
-        queues = new Queues(node.lanes().size());
+        admission = new AdmissionController(node.lanes().size());
     }
 
     public Handler on(Lane lane, Meters meters, boolean accessLog) {
         RequestLog log = new RequestLog(meters, accessLog);
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
-        Door door = new Door(queues, lane.loop().nowMs());
         Keyring keys = new Keyring(lane.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(lane, asProbe(request), respond, log, door);
+            Exchange exchange = new Exchange(lane, asProbe(request), respond, log, admission);
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
     }

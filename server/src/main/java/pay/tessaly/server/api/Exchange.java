@@ -24,6 +24,8 @@ import pay.tessaly.http.Responder;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.server.access.ApiKey;
+import pay.tessaly.server.admission.AdmissionController;
+import pay.tessaly.server.admission.PendingWrites;
 import pay.tessaly.server.json.Json;
 import tools.jackson.core.JsonGenerator;
 
@@ -39,16 +41,16 @@ public final class Exchange {
     private final Consumer<Response> respond;
     private final Target target;
     private final RequestLog log;
-    private final Door door;
+    private final AdmissionController admission;
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
-    private boolean isNewWork;
+    private @Nullable PendingWrites newWork;
     private Request request;
     private boolean answered;
 
-    Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log, Door door) {
-        this.door = door;
+    Exchange(Lane lane, Request request, Consumer<Response> respond, RequestLog log, AdmissionController admission) {
+        this.admission = admission;
         this.lane = lane;
         this.request = request;
         this.respond = respond;
@@ -143,10 +145,12 @@ public final class Exchange {
 
     /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */
     void requireRoomAt(Shard shard) {
-        if (!door.admits(shard.id(), placement().shards(shard.kind()).size(), startedMs)) {
+        PendingWrites queue =
+                admission.queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs);
+        if (!queue.admits(startedMs)) {
             throw Problem.of(Answer.overloaded(Answer.AT_CAPACITY));
         }
-        isNewWork = true;
+        newWork = queue;
     }
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
@@ -154,16 +158,19 @@ public final class Exchange {
         long sentMs = lane.loop().nowMs();
         int leader = lane.view().liveLeader(shard.id());
         lane.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
-            if (isNewWork) {
-                door.queues().left(shard.id(), sentMs, lane.loop().nowMs());
+            if (newWork != null) {
                 if (lane.view().liveLeader(shard.id()) != leader) {
-                    door.expectNewClients();
+                    newWork.leaderChanged();
+                } else if (answer instanceof Answer.Ok) {
+                    newWork.saved(lane.loop().nowMs() - sentMs);
+                } else {
+                    newWork.failed(lane.loop().nowMs() - sentMs);
                 }
             }
             run(() -> then.accept(open(answer)));
         });
-        if (isNewWork) {
-            door.queues().entered(shard.id());
+        if (newWork != null) {
+            newWork.sent();
         }
     }
 

@@ -93,7 +93,11 @@ public final class PaymentRoutes {
     }
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
-        checkout(exchange).write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
+        SagaCall<Checkout> call = checkout(exchange);
+        if (action == CheckoutCommand.Action.CAPTURE) {
+            call.requireRoom();
+        }
+        call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
     }
 
     private static void askRefund(Exchange exchange, ResentTransfers resent) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntUnaryOperator;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -27,16 +27,7 @@ import pay.tessaly.server.shard.Query;
  * just carries on.
  */
 public final class RunDriver {
-    /** How much a run may take now. */
-    public enum Room {
-        NONE,
-        /** Checkouts are starting to wait. */
-        LITTLE,
-        PLENTY
-    }
-
     private static final long STEP_MS = 20;
-    private static final long STEP_WITH_LITTLE_ROOM_MS = 1000;
 
     /** A step is applied in one go, and must not hold the lane up. */
     private static final int MAX_STEP_PAYOUTS = 200;
@@ -49,20 +40,19 @@ public final class RunDriver {
     private final Lane lane;
     private final Leader leader;
     private final Finance finance;
-    private final Supplier<Room> room;
-    private long lastStepMs;
+    private final IntUnaryOperator takeSpare;
     private long deliveredUpTo;
     private int runsPolled;
     private boolean stepping;
     private boolean asking;
     private boolean ended;
 
-    public RunDriver(Lane lane, Leader leader, Finance finance, Supplier<Room> room) {
+    /** @param takeSpare says how many of the payouts that a step wants may start now */
+    public RunDriver(Lane lane, Leader leader, Finance finance, IntUnaryOperator takeSpare) {
         this.lane = lane;
         this.leader = leader;
         this.finance = finance;
-        this.room = room;
-        lastStepMs = lane.loop().nowMs();
+        this.takeSpare = takeSpare;
     }
 
     public void tick() {
@@ -101,18 +91,10 @@ public final class RunDriver {
         long payouts = Math.min(
                 MAX_PENDING_PAYOUTS / shards - pending,
                 Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / shards, 1, MAX_STEP_PAYOUTS));
-        if (payouts > 0 && leader.holdsLease() && hasRoom()) {
-            lastStepMs = lane.loop().nowMs();
-            propose(sweep.advance((int) payouts));
+        int granted = leader.holdsLease() ? takeSpare.applyAsInt((int) payouts) : 0;
+        if (granted > 0) {
+            propose(sweep.advance(granted));
         }
-    }
-
-    private boolean hasRoom() {
-        return switch (room.get()) {
-            case NONE -> false;
-            case LITTLE -> lane.loop().nowMs() - lastStepMs >= STEP_WITH_LITTLE_ROOM_MS;
-            case PLENTY -> true;
-        };
     }
 
     private void deliver(FinanceCommand notice, long number) {

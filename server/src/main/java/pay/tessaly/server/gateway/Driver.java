@@ -28,7 +28,7 @@ public final class Driver {
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
-    private final GatewayDesk desk;
+    private final GatewayScheduler desk;
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
@@ -45,7 +45,11 @@ public final class Driver {
     private boolean ended;
 
     public Driver(
-            GatewayDesk desk, Loop loop, Leader leader, Supplier<FeatureLevel> level, Consumer<Command> toNextLeader) {
+            GatewayScheduler desk,
+            Loop loop,
+            Leader leader,
+            Supplier<FeatureLevel> level,
+            Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         canary = new SearchCanary(desk.gateway());
         this.level = level;
@@ -197,7 +201,7 @@ public final class Driver {
         open.clear();
     }
 
-    GatewayDesk desk() {
+    GatewayScheduler desk() {
         return desk;
     }
 

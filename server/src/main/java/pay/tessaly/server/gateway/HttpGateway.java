@@ -25,7 +25,6 @@ import tools.jackson.core.JsonGenerator;
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
     private static final GatewayProfile PROFILE = new GatewayProfile(30_000, 2000, true, true);
-    private static final long TIMEOUT_MS = 5000;
     private static final long LOG_EVERY_NS = 5_000_000_000L;
 
     /** An HTTP client for one of the gateway's addresses. */
@@ -40,10 +39,12 @@ public final class HttpGateway implements Gateway {
     private final List<Endpoint> endpoints;
     private final String authorization;
     private final References references;
+    private final CallTimeouts timeouts;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
     /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
-    public HttpGateway(List<Endpoint> endpoints, String key, References references) {
+    public HttpGateway(List<Endpoint> endpoints, String key, References references, CallTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.endpoints = endpoints;
         this.authorization = "Bearer " + key;
         this.references = references;
@@ -216,7 +217,7 @@ public final class HttpGateway implements Gateway {
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         String method = request.method();
         OperationRef.Kind kind = ref.kind();
-        endpoint.send(request, TIMEOUT_MS, response -> {
+        endpoint.send(request, timeouts.nextMs(ref.kind()), response -> {
             if (response.status() == 401) {
                 endpoint.keyRefused();
             }

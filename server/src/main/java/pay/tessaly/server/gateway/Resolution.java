@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.server.admission.CallCounts;
+import pay.tessaly.server.admission.Priority;
 import pay.tessaly.server.gateway.CallProgress.Activity;
 import pay.tessaly.server.gateway.CallProgress.Doubt;
 import pay.tessaly.server.metrics.Meters.CallResult;
@@ -19,15 +21,13 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     private static final long FIRST_PAUSE_MS = 200;
     private static final long MAX_PAUSE_MS = 4000;
 
-    /** A pending operation usually calls back before this. */
-    private static final long FIRST_POLL_MS = 2000;
-
     /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
     private static final long MAX_RETRY_AFTER_MS = 5000;
 
     private final Driver driver;
 
     CaptureGatherer.@Nullable Group group;
+    CallCounts.State state = CallCounts.State.ACTIVE;
 
     /** Null until something has gone wrong, unless another may have used the key. */
     private @Nullable CallSafety safety;
@@ -36,6 +36,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     private Sighting.@Nullable Decided decline;
 
     private @Nullable String pending;
+    private int pendingAnswers;
     private int pauses;
     private boolean unknown;
     private boolean over;
@@ -55,12 +56,13 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         if (origin != CallSafety.Origin.NOBODY) {
             // Any earlier leader has stopped sending by now.
             safety = newSafety(driver.loop().nowMs(), ageMs, origin);
+            pendingAnswers = PollSchedule.inheritedPendingAnswers(kind, ageMs(call));
         }
         driver.desk().opened(this);
     }
 
     private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
-        GatewayDesk desk = driver.desk();
+        GatewayScheduler desk = driver.desk();
         return new CallSafety(
                 desk.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + desk.safeWindowMs(), origin);
     }
@@ -74,13 +76,17 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         return safety;
     }
 
-    /** A new checkout's first call, which yields to all other work. */
-    boolean isNewWork() {
-        return pauses == 0 && isAuthorization();
+    private long ageMs(GatewayCall call) {
+        return driver.loop().wallMs() - call.sinceMs();
     }
 
-    boolean isAuthorization() {
-        return kind == OperationRef.Kind.AUTHORIZATION;
+    Priority priority() {
+        return PollSchedule.priority(kind, pendingAnswers);
+    }
+
+    /** Whether the gateway is thought to have the operation, and to be deciding it. */
+    boolean isPending() {
+        return pendingAnswers > 0;
     }
 
     boolean isOver() {
@@ -166,7 +172,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     }
 
     private void onCanary(Sighting sighting) {
-        driver.desk().observe(sighting, askedMs);
+        driver.desk().observe(this, sighting, askedMs, requests == 1);
         if (safety().onCanary(sighting)) {
             startAfter(0);
         } else {
@@ -176,7 +182,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
 
     @Override
     public void accept(Sighting sighting) {
-        driver.desk().observe(sighting, askedMs);
+        driver.desk().observe(this, sighting, askedMs, requests == 1);
         lastResult = over ? lastResult : sighting.result();
         Activity answered = activity;
         // Whatever doesn't end in a report goes on to pause or queue.
@@ -215,7 +221,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
                 call.subject(),
                 call.reason());
         driver.desk().gateway().search(earlier, sighting -> {
-            driver.desk().observe(sighting, askedMs);
+            driver.desk().observe(this, sighting, askedMs, requests == 1);
             activity = Activity.SAVING;
             Sighting.Decided found = sighting instanceof Sighting.Decided made && made.succeeded() ? made : declined;
             driver.report(this, found.toOutcome(ref));
@@ -243,6 +249,7 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         if (sighting instanceof Sighting.Throttled(long retryAfterMs)) {
             retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
         } else if (sighting == Sighting.Nothing.NOT_FOUND && !safety().hasStoppedSending()) {
+            pendingAnswers = pending == null ? 0 : pendingAnswers;
             startAfter(0);
         } else {
             markUnknown();
@@ -272,22 +279,22 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
     /** Its siblings' successes wait for its callback, but not beyond the first poll. */
     private void onPending(String operation) {
         pending = operation;
-        if (pauses == 0) {
-            pause(FIRST_POLL_MS);
-        } else {
-            retry(FIRST_POLL_MS);
+        if (over) {
+            return;
         }
+        pendingAnswers++;
+        if (pauses++ > 0) {
+            driver.gatherer().release(this);
+        }
+        long pauseMs = PollSchedule.pauseMs(kind, ageMs(call()));
+        startAfter(pauseMs + driver.loop().random().nextLong(pauseMs / 8));
     }
 
     private void retry(long atLeastMs) {
         if (!over) {
             driver.gatherer().release(this);
-            pause(atLeastMs);
+            startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
         }
-    }
-
-    private void pause(long atLeastMs) {
-        startAfter(atLeastMs + pauseMs(pauses++, driver.loop().random()));
     }
 
     static long pauseMs(int pausesBefore, RandomGenerator random) {

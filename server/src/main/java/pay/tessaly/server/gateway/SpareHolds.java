@@ -16,6 +16,7 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
+import pay.tessaly.server.admission.Priority;
 
 /**
  * Goes on searching for the authorization of a key that was given up, and voids one that turns up. Only the hold that a
@@ -59,7 +60,7 @@ public final class SpareHolds {
         }
         nextPassMs = nowMs + PASS_EVERY_MS;
         watches.keySet().retainAll(orchestrator.watchedHolds());
-        int room = driver.desk().hasQueue() ? 1 : MAX_SEARCHES_PER_PASS;
+        int room = driver.desk().capacity().mustQueue(Priority.TRANSFER) ? 1 : MAX_SEARCHES_PER_PASS;
         for (String id : orchestrator.watchedHolds()) {
             Watch watch = watches.computeIfAbsent(id, _ -> new Watch(nowMs));
             if (watch.dueMs <= nowMs && room > 0) {
@@ -81,7 +82,7 @@ public final class SpareHolds {
         GatewayCall call = own.call(Kind.AUTHORIZATION, id, "", order.total(), order.currency(), "");
         watch.searches++;
         driver.desk().gateway().searchAll(call, (sighting, holds) -> {
-            driver.desk().observe(sighting, askedMs);
+            driver.desk().observeUnqueued(sighting, askedMs);
             if (!driver.mayCall()
                     || !(sighting.isOperation()
                             || sighting == Sighting.Nothing.NOT_FOUND
@@ -111,7 +112,7 @@ public final class SpareHolds {
         driver.desk()
                 .gateway()
                 .send(new GatewayCall(ref, 0, 0, authorization.currency(), hold, "spare_hold"), sighting -> {
-                    driver.desk().observe(sighting, askedMs);
+                    driver.desk().observeUnqueued(sighting, askedMs);
                     // The gateway never declines a void, so one that is pending will succeed.
                     if (sighting.isOperation()) {
                         watch.voided.add(hold);

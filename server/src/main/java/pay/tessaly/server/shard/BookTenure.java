@@ -16,6 +16,7 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.admission.ShardAdmission;
 import pay.tessaly.server.backup.Cuts;
 import pay.tessaly.server.gateway.Driver;
 import pay.tessaly.server.gateway.ManualSettlement;
@@ -24,13 +25,11 @@ import pay.tessaly.server.recovery.Recovery;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 abstract class BookTenure implements Tenure, Effects {
-    /** Commits this slow mean that the nodes have more work than they can do. A stall is shorter. */
-    private static final long MAX_BACKLOG_MS = 500;
-
     final Site site;
     final Leader leader;
     final Cuts cuts;
     private final Book book;
+    final ShardAdmission admission;
     final Driver driver;
     final @Nullable Recovery recovery;
     private final Watches watches;
@@ -42,6 +41,7 @@ abstract class BookTenure implements Tenure, Effects {
         this.book = book;
         Lane lane = site.lane();
         cuts = new Cuts(lane.loop(), leader, site.archive(), site.shard().kind().equals(Kinds.CHECKOUT));
+        admission = new ShardAdmission(lane.loop(), leader, site.desk().capacity(), this::capReached);
         watches = new Watches(lane.loop(), book);
         driver = new Driver(
                 site.desk(),
@@ -75,32 +75,28 @@ abstract class BookTenure implements Tenure, Effects {
     /** A backup may have stopped holding this shard. */
     void afterCut() {}
 
-    /** Why no new saga should start now, or null. */
+    /** Names the hard cap of this kind of shard that is reached, if one is. */
     @Nullable
-    String whyFull() {
-        if (leader.isDiskNearlyFull()) {
-            return "the node's disk is nearly full";
-        }
-        return leader.backlogMs() > MAX_BACKLOG_MS
-                ? Answer.AT_CAPACITY
-                : site.desk().whyFull();
+    String capReached(boolean forNewSaga) {
+        return null;
     }
 
-    /** Why a command that would start this saga is refused, or null. Whatever helps to finish an open one gets through. */
+    /** The answer to a refund or payout that can't start now, or null. A repeat always gets through. */
     @Nullable
     Answer refusal(String key) {
-        Answer refusal = refusalOfNew(key);
-        return refusal != null && book.find(key) == null ? refusal : null;
+        if (book.find(key) != null) {
+            return null;
+        }
+        Answer paused = refusalIfPaused(key);
+        return paused != null ? paused : admission.transfer();
     }
 
     @Nullable
-    Answer refusalOfNew(String key) {
+    Answer refusalIfPaused(String key) {
         Intake kind = Intake.of(site.shard(), key);
-        if (kind.isPaused(site.lane().view().placement())) {
-            return Answer.unavailable("new " + Json.name(kind) + " are paused");
-        }
-        String why = whyFull();
-        return why == null ? null : Answer.overloaded(why);
+        return kind.isPaused(site.lane().view().placement())
+                ? Answer.unavailable("new " + Json.name(kind) + " are paused")
+                : null;
     }
 
     @Override

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -39,11 +40,7 @@ final class CheckoutTenure extends BookTenure {
         inspector = new Inspector(orchestrator, driver);
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         expiry = new CheckoutExpiry(
-                site.lane().loop(),
-                leader,
-                orchestrator,
-                this::isBeingLookedUp,
-                wanted -> whyFull() == null ? wanted : 0);
+                site.lane().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
         stopMeasuring = site.desk().meters().watch(this::measure);
     }
 
@@ -61,11 +58,13 @@ final class CheckoutTenure extends BookTenure {
 
     @Override
     @Nullable
-    String whyFull() {
+    String capReached(boolean forNewSaga) {
         if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
             return "the ledger is behind";
         }
-        return orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS ? "too many checkouts are open" : super.whyFull();
+        return forNewSaga && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
+                ? "too many checkouts are open"
+                : null;
     }
 
     @Override
@@ -84,27 +83,36 @@ final class CheckoutTenure extends BookTenure {
             return waiting;
         }
         return switch (command) {
-            case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), logged);
+            case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.Settle(Outcome outcome) ->
                 driver.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
-            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
-            when action == CheckoutCommand.Action.CAPTURE -> {
-                expiry.beforeCapture(id);
-                yield null;
-            }
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) -> screenSignal(id, action);
             default -> null;
         };
     }
 
-    /** Unlike {@link #refusal}, it always searches, so that the other replicas needn't. */
-    private @Nullable Answer screenSubmit(String id, Encoder logged) {
+    /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
+    private @Nullable Answer screenSignal(String id, CheckoutCommand.Action action) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCaptureRequest())) {
+            return null;
+        }
+        if (action == CheckoutCommand.Action.CAPTURE) {
+            expiry.beforeCapture(id);
+            return admission.capture(checkout.order());
+        }
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel() : null;
+    }
+
+    /** The leader searches for the id, so that the other replicas needn't. */
+    private @Nullable Answer screenSubmit(String id, Order order, Encoder logged) {
         if (orchestrator.find(id) != null) {
             return null;
         }
-        Answer refusal = refusalOfNew(id);
+        Answer paused = refusalIfPaused(id);
+        Answer refusal = paused != null ? paused : admission.checkout(order);
         if (refusal == null && starting.add(id)) {
             CheckoutCommand.Submit.markProvedNew(logged);
         }

@@ -18,7 +18,7 @@ import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.annex.Annex;
 import pay.tessaly.server.annex.AnnexedService;
-import pay.tessaly.server.gateway.GatewayDesk;
+import pay.tessaly.server.gateway.GatewayScheduler;
 
 /** The two kinds of shard. Their names are also the roles that a node can have. */
 public final class Kinds {
@@ -59,7 +59,7 @@ public final class Kinds {
             Lane lane,
             Shard shard,
             Archive archive,
-            GatewayDesk desk,
+            GatewayScheduler desk,
             Semaphore verifying,
             Function<Books, List<Annex>> annexes) {
         Site site = new Site(lane, shard, archive, desk, verifying);

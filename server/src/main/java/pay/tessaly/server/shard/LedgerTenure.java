@@ -17,9 +17,6 @@ import pay.tessaly.server.verify.Verifier;
 
 /** The leader of a ledger shard. It also answers for balances and the journal. */
 final class LedgerTenure extends BookTenure {
-    private static final long SLOW_FOR_RUNS_MS = 50;
-    private static final long TOO_SLOW_FOR_RUNS_MS = 150;
-
     private final Ledger ledger;
     private final RunDriver runs;
     private final Verifier verifier;
@@ -27,20 +24,12 @@ final class LedgerTenure extends BookTenure {
     LedgerTenure(Site site, Leader leader, Ledger ledger) {
         super(site, leader, ledger);
         this.ledger = ledger;
-        runs = new RunDriver(site.lane(), leader, ledger.finance(), this::roomForRuns);
+        runs = new RunDriver(site.lane(), leader, ledger.finance(), this::takeSpareForRun);
         verifier = new Verifier(site.lane(), site.shard().id(), site.verifying());
     }
 
-    /** A run slows down well before checkouts would be refused. */
-    private RunDriver.Room roomForRuns() {
-        if (whyFull() != null
-                || leader.backlogMs() > TOO_SLOW_FOR_RUNS_MS
-                || Intake.PAYOUTS.isPaused(site.lane().view().placement())) {
-            return RunDriver.Room.NONE;
-        }
-        return site.desk().hasQueue() || leader.backlogMs() > SLOW_FOR_RUNS_MS
-                ? RunDriver.Room.LITTLE
-                : RunDriver.Room.PLENTY;
+    private int takeSpareForRun(int wanted) {
+        return Intake.PAYOUTS.isPaused(site.lane().view().placement()) ? 0 : admission.takeSpareForRun(wanted);
     }
 
     @Override

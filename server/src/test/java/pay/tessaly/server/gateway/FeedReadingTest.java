@@ -17,6 +17,7 @@ import pay.tessaly.http.Response;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.SteppedLoop;
 
 /** What is taken from the gateway's own records, and what is refused. */
 class FeedReadingTest {
@@ -32,7 +33,7 @@ class FeedReadingTest {
                 {"operations": [{"id": "op_back", "type": "chargeback", "status": "succeeded", "parent": "op_capture"}]}""";
         List<Sighting> seen = new ArrayList<>();
 
-        new HttpGateway(List.of(answering(found)), "key", new References("test"))
+        new HttpGateway(List.of(answering(found)), "key", new References("test"), new CallTimeouts(new SteppedLoop()))
                 .search(
                         new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "", ""),
                         seen::add);

@@ -18,6 +18,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.server.SteppedLoop;
 
 /** What the adapter makes of each answer. */
 class HttpGatewayTest {
@@ -36,7 +37,9 @@ class HttpGatewayTest {
             then.accept(answer);
         };
         List<Sighting> seen = new ArrayList<>();
-        request.accept(new HttpGateway(List.of(endpoint), "key", new References("t")), seen::add);
+        request.accept(
+                new HttpGateway(List.of(endpoint), "key", new References("t"), new CallTimeouts(new SteppedLoop())),
+                seen::add);
         return seen.getFirst();
     }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.HttpClient;
+import pay.tessaly.server.SteppedLoop;
 
 /** A key is sent again only to a gateway that still knows it. */
 class KeySafetyTest {
@@ -37,7 +38,9 @@ class KeySafetyTest {
     @ParameterizedTest
     @ValueSource(longs = {40_000, 68_000, 900_000, 86_400_000})
     void theSafeWindowAllowsForAClockThatIsTwoPercentSlow(long keyTtlMs) {
-        GatewayProfile profile = new HttpGateway(List.of(), "key", new References("test")).profile();
+        GatewayProfile profile = new HttpGateway(
+                        List.of(), "key", new References("test"), new CallTimeouts(new SteppedLoop()))
+                .profile();
         long windowMs = profile.replayWindowMs(keyTtlMs);
         long lastArrivalMs = (windowMs + HttpClient.UNWRITTEN_MS_MAX) * 102 / 100 + profile.heldUpMs();
         assertThat(windowMs).isPositive();

@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.service.Leader;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.SteppedLoop;
+import pay.tessaly.server.admission.GatewayCapacity;
+import pay.tessaly.server.admission.Priority;
 import pay.tessaly.server.metrics.Meters;
 
-class GatewayDeskTest {
+class GatewaySchedulerTest {
     private static final class SureLeader implements Leader {
         @Override
         public void propose(Encodable command) {}
@@ -45,18 +46,21 @@ class GatewayDeskTest {
         }
     }
 
-    /** A lane that has settled nothing yet, and whose hundred calls all got this status. */
+    /** A lane that has settled nothing yet, and whose thousand calls all got this status. */
     private static @Nullable String whyFullAfter(int status) {
-        Loop loop = new SteppedLoop();
+        var loop = new SteppedLoop();
         HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
-        var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"));
-        var desk = new GatewayDesk(loop, gateway, () -> 86_400_000, new Meters(loop));
+        var timeouts = new CallTimeouts(loop);
+        var capacity = new GatewayCapacity(0);
+        var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"), timeouts);
+        var desk = new GatewayScheduler(loop, gateway, capacity, timeouts, () -> 86_400_000, new Meters(loop));
         var driver = new Driver(desk, loop, new SureLeader(), () -> FeatureLevel.LATEST, _ -> {});
-        for (int i = 0; i < 100; i++) {
+        for (int i = 0; i < 1000; i++) {
             driver.start(new GatewayCall(
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
         }
-        return desk.whyFull();
+        loop.runTimers();
+        return capacity.admit(Priority.AUTHORIZATION, 2, 900_000, 0);
     }
 
     @Test
