@@ -14,6 +14,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -31,6 +32,7 @@ final class Export {
 
     static final int LINEAGE = 16;
     static final int REPLACES = 17;
+    static final int COMMITTED = 18;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -38,6 +40,7 @@ final class Export {
     private final View view;
     private final int shard;
     private final ShardStore store;
+    private final Consumer<LogPosition> onCommitted;
 
     /** By the index that each is as of. There is one for each replica that is copying from here. */
     private final Map<Long, Snapshot> snapshots = new HashMap<>();
@@ -45,7 +48,8 @@ final class Export {
     private @Nullable Testament testament;
     private long usedMs;
 
-    Export(Lane lane, int shard, ShardStore store) {
+    Export(Lane lane, int shard, ShardStore store, Consumer<LogPosition> onCommitted) {
+        this.onCommitted = onCommitted;
         loop = lane.loop();
         view = lane.view();
         this.shard = shard;
@@ -76,6 +80,10 @@ final class Export {
     private void serve(int type, Decoder request, Service service, Consumer<Answer> reply) {
         switch (type) {
             case LINEAGE -> reply.accept(Answer.ok(store.log().lineage()));
+            case COMMITTED -> {
+                onCommitted.accept(LogPosition.read(request));
+                reply.accept(new Answer.Ok(new byte[0]));
+            }
             case REPLACES ->
                 reply.accept(
                         Disposal.replaces(request, view, shard, store)

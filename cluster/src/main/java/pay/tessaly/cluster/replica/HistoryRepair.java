@@ -3,11 +3,14 @@ package pay.tessaly.cluster.replica;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Scrubber;
+import pay.tessaly.cluster.store.ShardLog;
+import pay.tessaly.cluster.store.ShardStore;
 
 /** Fetches the damaged stretches of one replica's history from whichever peer has them, for as long as it takes. */
 final class HistoryRepair {
@@ -21,16 +24,18 @@ final class HistoryRepair {
     private final String node;
     private final int shard;
     private final Scrubber scrubber;
+    private final ShardLog log;
     private boolean fetching;
     private boolean halted;
     private long nextMs;
     private long progressMs;
 
-    HistoryRepair(Lane lane, String node, int shard, Scrubber scrubber) {
+    HistoryRepair(Lane lane, String node, int shard, ShardStore store) {
         this.lane = lane;
         this.node = node;
         this.shard = shard;
-        this.scrubber = scrubber;
+        scrubber = store.scrubber();
+        log = store.log();
         nextMs = lane.loop().nowMs();
         progressMs = nextMs;
     }
@@ -60,7 +65,14 @@ final class HistoryRepair {
             return;
         }
         fetching = true;
-        new RemoteReplica(lane.router(), shard, placement.address(shard, slot)).historyIfValid(position, records -> {
+        RemoteReplica peer = new RemoteReplica(lane.router(), shard, placement.address(shard, slot));
+        peer.historyIfValid(position, records -> {
+            if (records != null
+                    && records.length == 0
+                    && placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
+                // The record is in an entry that the peer has yet to apply, and it may be waiting for this replica.
+                peer.committed(log.applied());
+            }
             if (records == null || new Records(records, position).next() == null) {
                 fetching = false;
                 nextMs = lane.loop().nowMs() + RETRY_MS;

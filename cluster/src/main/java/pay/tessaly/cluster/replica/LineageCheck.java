@@ -105,6 +105,7 @@ public final class LineageCheck {
         nonce = loop.random().nextLong();
         startedMs = loop.nowMs();
         awaitsPlacement = view.hasPlacement() || !own.isEmpty();
+        onProbation = awaitsPlacement;
         onPlacement();
     }
 
@@ -124,9 +125,10 @@ public final class LineageCheck {
                             .forEach(slot -> unansweredPeers.add(placement.address(shard.id(), slot))));
             toAsk.addAll(unansweredPeers);
             toAsk.addAll(config.seeds());
-            onProbation = true;
             placementIsOld = false;
             allowsAll = false;
+        } else {
+            onProbation = false;
         }
     }
 
@@ -200,11 +202,11 @@ public final class LineageCheck {
     private void decide() {
         long strangers =
                 verdicts.values().stream().filter(Verdict.STRANGER::equals).count();
-        onProbation &= !verdicts.containsValue(Verdict.SAME)
-                && !(strangers == 0 && placementIsOld && unansweredPeers.isEmpty());
+        boolean agreesWithAll = strangers == 0 && placementIsOld && unansweredPeers.isEmpty();
+        onProbation &= !verdicts.containsValue(Verdict.SAME) && (awaitsPlacement || !agreesWithAll);
         refused = onProbation && strangers > 0;
         teachesEmptyNodes = strangers == 0 && (unansweredPeers.isEmpty() || loop.nowMs() - startedMs > OBJECTIONS_MS);
-        allowsAll = strangers == 0 && placementIsOld && unansweredPeers.isEmpty();
+        allowsAll = agreesWithAll;
         if (refused && !toldOfRefusal && (strangers > 1 || loop.nowMs() - startedMs > OBJECTIONS_MS)) {
             toldOfRefusal = true;
             LOG.error(REFUSAL);

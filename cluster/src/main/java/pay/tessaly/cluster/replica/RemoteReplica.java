@@ -23,6 +23,11 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY_IF_VALID).number(from), then);
     }
 
+    /** Tells the replica that this entry is committed. */
+    void committed(LogPosition position) {
+        fetch(out -> position.write(out.number(Export.COMMITTED)), _ -> {});
+    }
+
     void lineage(Consumer<@Nullable Lineage> then) {
         fetch(
                 out -> out.number(Export.LINEAGE),

@@ -15,6 +15,8 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.service.Lane;
 import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardLog;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -60,8 +62,8 @@ final class Replica {
         this.id = id;
         this.onCorrupt = onCorrupt;
         store = shared.storage().open(id, lane.loop(), onCorrupt);
-        export = new Export(lane, id, store);
-        repair = new HistoryRepair(lane, shared.node(), id, store.scrubber());
+        export = new Export(lane, id, store, this::applyUpTo);
+        repair = new HistoryRepair(lane, shared.node(), id, store);
         disposal = new Disposal(lane, shared.node(), store.log());
         nextImportMs = lane.loop().nowMs();
         nextScrubMs = nextImportMs;
@@ -85,6 +87,22 @@ final class Replica {
             service = loaded;
             place();
         });
+    }
+
+    /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
+    private void applyUpTo(LogPosition committed) {
+        ShardLog log = store.log();
+        Service loaded = requireNonNull(service);
+        if (log.applied().index() >= committed.index() || !log.has(committed) || (voter != null && voter.isLeader())) {
+            return;
+        }
+        if (voter != null) {
+            voter.pause();
+        }
+        while (log.applied().index() < committed.index()) {
+            Batch.apply(log.applyNext().batch(), loaded, null);
+        }
+        place();
     }
 
     /** Takes or gives up the seat, as the placement says. */
