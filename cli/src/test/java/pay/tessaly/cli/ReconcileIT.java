@@ -164,6 +164,46 @@ class ReconcileIT {
 
     @Test
     @Order(4)
+    void noRowStopsTheFeedAndAFileWithEveryTypeReconciles() throws Exception {
+        market.sell("eventful", "SEK", "won", "failed");
+        market.simulate("POST", "/sim/unknown-rows", "{'currency':'SEK','amount':50}");
+        String chargeback = market.simulate(
+                        "POST", "/sim/chargebacks", "{'operation':'" + operation("sale", "won") + "'}")
+                .at("/operations/0/id")
+                .asString();
+        market.simulate("POST", "/sim/chargeback-reversals", "{'operation':'" + chargeback + "','amount':400}");
+        market.simulate("POST", "/sim/failures", "{'operation':'" + operation("sale", "failed") + "'}");
+        market.simulate("POST", "/sim/fees", "{'currency':'SEK','amount':7}");
+        market.simulate("POST", "/sim/bank-transfers", "{'currency':'SEK','amount':-1400}");
+        market.await(
+                "/v1/events?limit=1000",
+                page -> page.findValuesAsString("type")
+                        .containsAll(List.of(
+                                "chargeback.reversed", "capture.failed", "fee.booked", "bank_transfer.booked")));
+
+        assertThat(market.tpay(1, "reconcile")).containsPattern("unknown_row +unknown +op_\\w+ +SEK 50");
+        String id = market.get(BREAKS).at("/breaks/0/id").asString();
+        assertThat(market.send("POST", BREAKS + '/' + id + "/resolve", "{'resolution':'write_off','note':'n'}")
+                        .status())
+                .isEqualTo(422);
+        market.tpay(0, "breaks", "resolve", id, "--as=write_off", "--direction=out", "--note=a reserve");
+
+        assertThat(market.balance("seller:won:payable", "SEK")).isEqualTo(400);
+        assertThat(market.balance("seller:failed:payable", "SEK")).isZero();
+        assertThat(market.balance("gateway:clearing", "SEK")).isEqualTo(1057);
+        assertThat(market.tpay(
+                        0,
+                        "reconcile",
+                        save(market.gateway()
+                                .get("/v1/settlements")
+                                .text()
+                                .lines()
+                                .toList())))
+                .endsWith("Reconciled, but gateway 1 is overdrawn by SEK 7.\n");
+    }
+
+    @Test
+    @Order(5)
     void aGatewayThatStartsANewFeedRaisesNoBreak() throws Exception {
         long matched = market.get("/v1/reconciliation").path("matched").asLong();
         market.cluster.gateway().kill();
@@ -179,7 +219,7 @@ class ReconcileIT {
     }
 
     @ParameterizedTest
-    @Order(5)
+    @Order(6)
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             422 | GET | /v1/reconciliation/breaks?status=new | ""
             422 | GET | /v1/reconciliation/breaks?after=b999-1 | ""

@@ -19,15 +19,17 @@ public enum Amounts {
     private static final Pattern GROUPED = Pattern.compile(
             "(?<whole>[1-9][0-9]{0,2}([., '’])(?:[0-9]{2,3}\\2){0,3}[0-9]{3})(?:(?!\\2)[.,](?<fraction>[0-9]{1,4}))?");
 
+    private static final Pattern SYMBOL = Pattern.compile("^\\p{Sc} ?| ?\\p{Sc}$");
     private static final int DIGITS_IN_GROUP = 3;
     private static final Map<String, Integer> DECIMALS = Currency.getAvailableCurrencies().stream()
             .collect(Collectors.toMap(Currency::getCurrencyCode, each -> Math.max(0, each.getDefaultFractionDigits())));
 
     /**
-     * @param text has no sign
+     * @param written has no sign
      * @throws IllegalArgumentException with what the amount must be
      */
-    long toMinorUnits(String text, String currency) {
+    long toMinorUnits(String written, String currency) {
+        String text = this == MAJOR ? SYMBOL.matcher(written).replaceAll("") : written;
         int decimals = DECIMALS.getOrDefault(currency, 2);
         Matcher number = PLAIN.matcher(text);
         Matcher grouped = GROUPED.matcher(text);

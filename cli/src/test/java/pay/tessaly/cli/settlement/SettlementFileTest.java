@@ -64,6 +64,7 @@ class SettlementFileTest {
             MAJOR    | USD | 0.5      | 50
             MAJOR    | EUR | 1.234,56 | 123456
             MAJOR    | USD | 1,234    | 123400
+            MAJOR    | USD | $25.99   | 2599
             MAJOR    | JPY | 120      | 120
             MAJOR    | KWD | 1.234    | 1234
             MINOR    | USD | 120.00   | 120
