@@ -1,5 +1,6 @@
 package pay.tessaly.server.shard;
 
+import pay.tessaly.server.gateway.SpareHolds;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class CheckoutTenure extends BookTenure {
     private final Orchestrator orchestrator;
     private final OutboxRelay relay;
     private final Inspector inspector;
+    private final SpareHolds spareHolds;
     private final CheckoutExpiry expiry;
     private final Runnable stopMeasuring;
 
@@ -38,6 +40,7 @@ final class CheckoutTenure extends BookTenure {
         super(site, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, driver);
+        spareHolds = new SpareHolds(orchestrator, driver);
         relay = new OutboxRelay(site, leader, orchestrator.outbox(), cuts);
         expiry = new CheckoutExpiry(
                 site.lane().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
@@ -154,6 +157,7 @@ final class CheckoutTenure extends BookTenure {
     @Override
     public void tick() {
         super.tick();
+        spareHolds.tick();
         relay.dropPosted();
         relay.pushSoon();
         expiry.tick();

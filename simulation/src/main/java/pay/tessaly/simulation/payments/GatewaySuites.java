@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.payments;
 
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.check.Fence;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.Suite;
@@ -14,6 +17,12 @@ public final class GatewaySuites {
 
     public static Stream<Listed> all() {
         return Stream.of(new Listed(
+                    new Suite(
+                            "broken-bounds",
+                            time -> Shape.small(time).withKeyTtlMs(DAY_MS).withFaultyMs(time.between(20_000, 70_000)),
+                            world -> List.of(new Faults(world), new BrokenBounds(world), new Fence(world), new ReplicasAgree(world))),
+                    24),
+new Listed(
                 new Suite(
                         "stuck-calls",
                         time -> Shape.small(time)
