@@ -1,5 +1,8 @@
 # Unknown outcomes, and keys that the gateway forgets
 
+The waits and the check of identity have since been tightened: see [a gateway that breaks its word](gateway-bounds.md) and
+[which gateway is this](gateway-identity.md).
+
 **Problem.** A timeout says nothing, so the same key is replayed. But the gateway forgets a key after its lifetime, a
 request can be held up for 30 s, a search lags by 2 s, and a 500 is stored under the key for good. A replay that arrives
 after its key is forgotten charges again.

@@ -53,7 +53,9 @@ class GatewayTermsIT {
                     "the other gateway serves",
                     () -> new AdminClient(url, key).get("/v1/settlements").isOk());
             try (Tpay misled = cluster.runAt(url, node)) {
-                misled.await("(has another settlement feed)");
+                SmallCluster.await(
+                        "n3 says why it isn't ready",
+                        () -> cluster.api(3).get("/readyz").text().contains("has another settlement feed"));
                 misled.process().destroyForcibly().waitFor();
             }
             record.dump(operation -> assertThat(operation).isNull());

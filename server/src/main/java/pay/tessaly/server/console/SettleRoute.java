@@ -26,7 +26,7 @@ final class SettleRoute {
     private static final Set<String> FIELDS = Set.of("reference", "attempt", "outcome", "gateway_operation");
 
     /** The leader may have to wait for a read at the gateway. */
-    private static final long HOLD_MS = 6000;
+    private static final long HOLD_MS = 31_000;
 
     private SettleRoute() {}
 

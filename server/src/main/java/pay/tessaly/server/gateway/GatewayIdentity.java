@@ -19,6 +19,9 @@ final class GatewayIdentity {
     /** One failure may be a lost packet, and would let a node with a wrong key become ready. */
     private static final int FAILURES_FOR_OUTAGE = 2;
 
+    /** So are this many seconds of silence, however long a read may take. */
+    private static final int SILENT_PROBES_FOR_OUTAGE = 8;
+
     /** A new address first leaves the founder's time to answer for any node that has it. */
     private static final int ANSWERS_BEFORE_CLAIM = 3;
 
@@ -34,6 +37,7 @@ final class GatewayIdentity {
     private @Nullable String provedMark;
     private String fault = "";
     private int lastStatus;
+    private int probes;
     private int failures;
     private int answers;
 
@@ -77,7 +81,7 @@ final class GatewayIdentity {
     }
 
     boolean wasTried() {
-        return answers > 0 || failures >= FAILURES_FOR_OUTAGE;
+        return answers > 0 || failures >= FAILURES_FOR_OUTAGE || probes >= SILENT_PROBES_FOR_OUTAGE;
     }
 
     /**
@@ -90,6 +94,9 @@ final class GatewayIdentity {
         boolean settled =
                 mark == null ? !offers && address.equals(settings.get(addressSetting(place))) : mark.equals(provedMark);
         if (!proved || keySuspect || !fault.isEmpty() || !settled) {
+            if (++probes == SILENT_PROBES_FOR_OUTAGE) {
+                changed.run();
+            }
             feed.read(0, 1, rows -> onPage(rows, settings, level), _ -> onFailure());
         }
     }

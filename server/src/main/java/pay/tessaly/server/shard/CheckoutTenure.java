@@ -1,6 +1,5 @@
 package pay.tessaly.server.shard;
 
-import pay.tessaly.server.gateway.SpareHolds;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.server.gateway.SpareHolds;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.Readings;
 

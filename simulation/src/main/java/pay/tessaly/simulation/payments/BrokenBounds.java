@@ -52,7 +52,9 @@ public final class BrokenBounds implements Scenario {
         LATE_REQUESTS(true, "\"late_x\": 4"),
         STALLED_SEARCH(false, "\"search_lag_ms\": 200000"),
         NO_KEYS(false, "\"key_ttl_ms\": 1000"),
-        ALL(false, "\"search_lag_ms\": 45000, \"key_ttl_ms\": 8000, \"late_x\": 3, \"proxy_500\": 0.1, \"wrong_answer\": 0.1");
+        ALL(
+                false,
+                "\"search_lag_ms\": 45000, \"key_ttl_ms\": 8000, \"late_x\": 3, \"proxy_500\": 0.1, \"wrong_answer\": 0.1");
 
         final boolean isWithinMargins;
         final String json;
@@ -124,7 +126,8 @@ public final class BrokenBounds implements Scenario {
 
     @Override
     public void audit() {
-        Violation.unless(spareHolds().isEmpty(), "with %s, these checkouts have a spare hold: %s", breach, spareHolds());
+        Violation.unless(
+                spareHolds().isEmpty(), "with %s, these checkouts have a spare hold: %s", breach, spareHolds());
         Set<String> booked = journal.stream()
                 .filter(entry -> !entry.path("kind").asString().startsWith("break"))
                 .map(entry -> entry.path("gateway_operation").asString(""))
@@ -162,8 +165,8 @@ public final class BrokenBounds implements Scenario {
                 .filter(each -> each.type() == OperationType.AUTHORIZATION && !voided.contains(each.id()))
                 .collect(Collectors.groupingBy(each -> Objects.toString(each.checkout()), Collectors.counting()));
         return shoppers.resources().stream()
-                .filter(each ->
-                        open.getOrDefault(each.wish().id(), 0L) > (each.outcome().equals("completed") ? 1 : 0))
+                .filter(each -> open.getOrDefault(each.wish().id(), 0L)
+                        > (each.outcome().equals("completed") ? 1 : 0))
                 .map(Resource::path)
                 .toList();
     }
@@ -178,7 +181,8 @@ public final class BrokenBounds implements Scenario {
                 .collect(Collectors.toSet());
         Set<String> voided = new HashSet<>();
         all.removeIf(each -> spare.contains(each.id())
-                || (each.type() == OperationType.VOID && (spare.contains(each.parent()) || !voided.add(each.parent()))));
+                || (each.type() == OperationType.VOID
+                        && (spare.contains(each.parent()) || !voided.add(each.parent()))));
         return all;
     }
 
