@@ -4,10 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.server.admission.CallCounts;
 import pay.tessaly.server.admission.CallCounts.State;
 import pay.tessaly.server.admission.GatewayCapacity;
 import pay.tessaly.server.admission.Priority;
+import pay.tessaly.server.json.Json;
 import pay.tessaly.server.metrics.Meters;
 import pay.tessaly.server.metrics.Metric;
 import pay.tessaly.server.metrics.Readings;
@@ -29,10 +31,13 @@ public final class GatewayScheduler {
     private final CallTimeouts timeouts;
     private final Meters meters;
     private final Set<Resolution> unknown = new HashSet<>();
+    private final Set<Resolution> polled = new HashSet<>();
     private CallCounts counts = new CallCounts();
     private boolean reportDue;
     private long safeWindowMs;
     private int open;
+    private long authorized;
+    private long declined;
 
     /** @param timeouts those that {@code gateway} uses */
     public GatewayScheduler(
@@ -73,6 +78,15 @@ public final class GatewayScheduler {
                 unknown.stream()
                         .mapToLong(each -> wallMs - each.call().sinceMs())
                         .reduce(0, Math::max));
+        long[] oldestMs = new long[OperationRef.Kind.ALL.size()];
+        for (Resolution each : polled) {
+            int kind = each.kind.ordinal();
+            oldestMs[kind] = Math.max(oldestMs[kind], wallMs - each.call().sinceMs());
+        }
+        OperationRef.Kind.ALL.forEach(
+                kind -> readings.add(Metric.PENDING_OPERATION_AGE, oldestMs[kind.ordinal()], Json.name(kind)));
+        readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded");
+        readings.add(Metric.AUTHORIZATIONS, declined, "declined");
     }
 
     long safeWindowMs() {
@@ -114,8 +128,11 @@ public final class GatewayScheduler {
         } else {
             timeouts.answered(resolution.kind, tookMs, first);
             counts().answered(tookMs);
-            if (!(sighting instanceof Sighting.Decided)) {
+            if (!(sighting instanceof Sighting.Decided decided)) {
                 move(resolution, State.WAITING);
+            } else if (resolution.kind == OperationRef.Kind.AUTHORIZATION) {
+                authorized += decided.succeeded() ? 1 : 0;
+                declined += decided.succeeded() ? 0 : 1;
             }
         }
     }
@@ -149,11 +166,18 @@ public final class GatewayScheduler {
         meters.log().unknown(resolution.call().ref());
     }
 
+    void stayedPending(Resolution resolution) {
+        polled.add(resolution);
+    }
+
     void closed(Resolution resolution, boolean settled, boolean wasUnknown) {
         open--;
         counts().closed(Priority.of(resolution.kind), resolution.state, settled);
         if (wasUnknown) {
             unknown.remove(resolution);
+        }
+        if (resolution.isPending()) {
+            polled.remove(resolution);
         }
     }
 

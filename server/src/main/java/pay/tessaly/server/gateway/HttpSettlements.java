@@ -14,7 +14,7 @@ import pay.tessaly.money.reconcile.Movement;
 
 /** The settlement feed of the gateway protocol that the simulator speaks. */
 public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) implements Settlements {
-    private static final long TIMEOUT_MS = 5000;
+    private static final long TIMEOUT_MS = 30_000;
     private static final List<String> COLUMNS =
             List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
     private static final int MAX_REFERENCE_CHARS = 200;

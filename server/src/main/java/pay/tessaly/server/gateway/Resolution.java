@@ -282,7 +282,9 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
         if (over) {
             return;
         }
-        pendingAnswers++;
+        if (pendingAnswers++ > 0) {
+            driver.desk().stayedPending(this);
+        }
         if (pauses++ > 0) {
             driver.gatherer().release(this);
         }

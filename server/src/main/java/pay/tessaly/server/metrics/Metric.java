@@ -32,7 +32,9 @@ public enum Metric {
     STORAGE_DAMAGE(Type.COUNTER, "Damage that was found in the data folder, unreadable sectors included.", "part"),
     STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part"),
     HEALTH_CHECK_FAILING(Type.GAUGE, "1 while this node fails the health check.", "check"),
-    NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready.");
+    NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready."),
+    PENDING_OPERATION_AGE(Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind"),
+    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result");
 
     static final List<Metric> ALL = List.of(values());
 
