@@ -1,32 +1,41 @@
 # Admission control
 
-**Problem.** Everything accepted must be final within 60 s of a heal, at a gateway whose capacity nobody tells us: 100
-calls a second for a small shop, 160,000 for the sale. A rate that is set by hand would be wrong for one of them.
+**Problem.** By 0.2.2, admission had twelve constants in seven places, each added for one failed run. Whatever they didn't
+foresee went wrong: captures and payout runs weren't admitted at all, and "slow" meant 100 ms however far apart the nodes were.
 
-**Options, measured.** `./tpay bench workloads/small-shop.json --base 20`: a gateway that takes 100 calls a second is
-offered five times that, and is then silent for 20 s. One run each, on a busy machine; the rates don't depend on that.
-The two losers are in f5fab17.
+**Decision.** One question everywhere: how long would this work wait? There are two queues, the wait to be saved and the wait for the
+gateway, and hard caps behind them. [docs/admission.md](../docs/admission.md) has the rules. This file is about the first queue, and
+[gateway capacity](gateway-capacity.md) about the second. The sections from "The nodes' own overload" on are the runs that
+the present design still has to satisfy, and describe the `Door` of 0.2.2 (087a66e).
 
-| | Calls an operation | Throttled | Completed, as a share of capacity | Peak unknown | Heal to last final |
-| --- | --- | --- | --- | --- | --- |
-| Back-off with jitter and the backlog limit, but no rate limit | 21.4 | 90% | 0.24 | 6,552 | missed: 3,541 late |
-| A learned rate limit, admitting everything | 1.48 | 9.7% | 0.88 | 4,209 | missed: 4,642 late |
-| **Both, with refusal at the door** | 1.30 | 4.2% | 0.91 | 432 | 29.7 s |
+## Room from delay, and overload from growth
 
-Back-off alone fails because its ceiling has to stay low for the 60-second promise, so thousands of calls each return
-every 4 s. It also wastes the capacity that it gets, on new authorizations whose captures then can't get through.
+The door let 250 checkouts a lane wait. That is 80 ms of one machine's pace, so it was a delay in disguise, and wrong for a faster
+lane or a longer round trip. Now the room is the measured pace times a delay, and that delay includes the quickest recent save. Credits for
+stalls and allowances for new clients are gone. As in CoDel, a queue may outgrow its room for as long as a stall lasts.
 
-**The rate limit** has no interval. The usual scheme, cutting the rate once for each period that saw a refusal, needs
-enough calls in a period to mean something, and one lane of a small shop makes eight a second. Instead each 429 takes 2
-calls a second off and each other answer adds 0.06. The rate settles where those cancel, at 3% throttled, at any size and
-with any number of lanes. On `brownout.json` at base 500 the share was 1.6%.
+Both designs ran in one model in virtual time (`ClusterModel`): a node of four lanes as a single queue, at three quarters of its
+capacity, with two thirds of each checkout's cost coming a second late. These are not runs of the product. Saves take two to three round trips.
 
-That rule alone recovers at 6% a second, which would take minutes after a full outage. So after 2 s and 30 answers with no
-refusal, each answer adds a whole call a second.
+| Capacity a second, round trip | Event | The door | `PendingWrites` |
+| --- | --- | --- | --- |
+| 11,000, 1 ms | Three times the rate: accepted a second; save p99 | 10,400; 306 ms | 10,600; 191 ms |
+| 40,000, 1 ms | The same | 33,800; 180 ms | 38,500; 191 ms |
+| 40,000, 30 ms | The same | 24,900; 425 ms | 39,900; 419 ms |
+| 11,000, 30 ms | The same | 10,600; **144 ms** | 11,000; 418 ms |
+| 11,000, 1 ms | A stall of 600 ms: accepted in the next 10 s | 98.3% | 100% |
+| 11,000, 1 ms | A failover of 500 ms, and half as many clients again | 97.7% | 100% |
+| 40,000, 30 ms | A stall of 200 ms | 71.7% | 100% |
+| 40,000, 1 ms | The round trip becomes 60 ms: accepted in the next 20 s | 24.7% | 94.6% |
 
-**A silent gateway sends no 429**, so it needs a second rule: while calls time out, the calls owed may be at most 12 s of
-the best rate lately seen. We first thought of a fixed cap, but one large enough for the sale's ramp is twenty minutes of
-a small shop's work.
+The price is in the fourth row, and at a spike's start: overload is known only after 750 ms, so the first five seconds have a p99 of about 530 ms against 200 to 360.
+
+What we got wrong on the way, all in the model:
+
+- **A baseline that is frozen under overload.** No save is quick then, so it seemed right not to learn. But a longer round trip looks like overload, and the node stayed at 30% accepted for good. It now also learns when refusing only lowers the pace.
+- **Two looks at the queue, 375 ms apart.** A stall of 600 ms was still growing at the first, and 4% of the next ten seconds was refused. "A new peak after 750 ms" is simpler and refused none.
+- **The pace as what is let in while there is room.** A cold node at 30 ms never had room, so it never learned its pace. It is now what is saved.
+- **Forgetting overload at a change of leader, and no more.** The writes behind the election started it again, and 1.4% was refused. It can't start for 3 s now. Leaders that change all the time leave only the cap of 750 ms.
 
 ## The nodes' own overload
 

@@ -42,7 +42,10 @@ final class Rates implements Topic<Readings> {
 
     @Override
     public List<Part<Readings>> parts(Decoder question) {
-        return List.of(then -> meters.read(lane, readings -> then.accept(rates(readings))));
+        return List.of(then -> meters.read(
+                lane,
+                readings -> then.accept(
+                        rates(readings).keepKnownAt(lane.view().placement().featureLevel()))));
     }
 
     private Readings rates(Readings readings) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 
 /** The values of the metrics at one moment. Those of lanes add up to a node's, and those of nodes to the cluster's. */
@@ -44,6 +45,14 @@ public final class Readings implements Encodable {
             }
         }));
         return growth;
+    }
+
+    /** Drops the metrics that a node of this level can't read, since they are sent by their number. */
+    public Readings keepKnownAt(FeatureLevel level) {
+        if (!level.atLeast(FeatureLevel.V0_3)) {
+            values.keySet().removeIf(metric -> metric.compareTo(Metric.RECONCILIATION_LAG) > 0);
+        }
+        return this;
     }
 
     /** For each list of {@link Metric#labels}' values, one number or the cells of a {@link Times}. */

@@ -1,0 +1,76 @@
+# Sharing the gateway's capacity
+
+**Problem.** Everything accepted must be final within 60 s of a heal, at a gateway whose capacity nobody tells us: 100
+calls a second for a small shop, 160,000 for the sale. A rate that is set by hand would be wrong for one of them.
+
+**Options, measured.** `./tpay bench workloads/small-shop.json --base 20`: a gateway that takes 100 calls a second is
+offered five times that, and is then silent for 20 s. One run each, on a busy machine; the rates don't depend on that.
+The two losers are in f5fab17.
+
+| | Calls an operation | Throttled | Completed, as a share of capacity | Peak unknown | Heal to last final |
+| --- | --- | --- | --- | --- | --- |
+| Back-off with jitter and the backlog limit, but no rate limit | 21.4 | 90% | 0.24 | 6,552 | missed: 3,541 late |
+| A learned rate limit, admitting everything | 1.48 | 9.7% | 0.88 | 4,209 | missed: 4,642 late |
+| **Both, with refusal at the door** | 1.30 | 4.2% | 0.91 | 432 | 29.7 s |
+
+Back-off alone fails because its ceiling has to stay low for the 60-second promise, so thousands of calls each return
+every 4 s. It also wastes the capacity that it gets, on new authorizations whose captures then can't get through.
+
+**The rate limit** of 0.2.2 had no interval. The usual scheme, cutting the rate once for each period that saw a refusal, needs
+enough calls in a period to mean something, and one lane of a small shop makes eight a second. Instead each 429 takes 2
+calls a second off and each other answer adds 0.06. The rate settles where those cancel, at 3% throttled, at any size and
+with any number of lanes. On `brownout.json` at base 500 the share was 1.6%.
+
+That rule alone recovers at 6% a second, which would take minutes after a full outage. So after 2 s and 30 answers with no
+refusal, each answer adds a whole call a second.
+
+**A silent gateway sends no 429**, so it needs a second rule: while calls time out, the calls owed may be at most 12 s of
+the best rate lately seen. We first thought of a fixed cap, but one large enough for the sale's ramp is twenty minutes of
+a small shop's work.
+
+## What that design missed
+
+| Load on 0.2.2 | Result | Cause |
+| --- | --- | --- |
+| 120,000 captures at 100 calls a second | 21% of the orders undone. 740,000 killed two nodes | A capture "helps to finish open work", so it was never refused |
+| A payout run at the same gateway | 64% of checkouts refused | Its calls ranked above authorizations, and each lane had its own queue |
+| 1,500 pending payouts | They took all the capacity | Polls every few seconds for ever, in the first rank |
+| Every answer after 6 s | No progress | A fixed timeout of 5 s, and a backlog limit from a rate that refusals lowered |
+| 5% of calls answered 503 | Half of the checkouts refused | Any share over 3% drove the rate to its floor |
+
+## One limit and one queue for a node
+
+A lane of a small shop makes four calls a second, which is too few to learn from, and a run on one lane can't yield to checkouts on
+another. So a node's lanes share `GatewayCapacity`. They report to it every 20 ms, and take its lock for a call only while a limit is in force.
+A limit for the whole cluster would be better still, but would cost messages and a leader. Instead, a node whose checkouts wait puts up with more refusals
+(3% at 2 s) than one with only a run (0.5%), and so wins capacity from it.
+
+Strict priority can starve what was accepted, so the queue goes by deadline, and rank is a head start. The real order is at admission: runs stop at a wait of 0.5 s,
+captures at 1 s, and checkouts at 2 s. Captures also have a share, or a shop in overload would only ever authorize.
+
+Before any refusal, nothing is known of the capacity, and that is when a job sends its 740,000. So all work but checkouts starts slowly, from the pace at which calls settle.
+
+## Strays
+
+Two options were reasoned through and not built. Treating 503 as stray and 429 as a limit fails at a gateway that sheds with 503. Tolerating a larger share just moves the cliff.
+What tells the two apart is that overload feeds on its retries and strays don't. So the limit starts only at 12% refused, and then holds the share at 3%.
+For larger shares there is a trial: if cutting the rate to 60% doesn't lower the share, the limit is lifted.
+
+The simulation's suites (`AdmissionSuites`) found these faults in our first versions, with gateways of 50 to 300 calls a second and 3 to 5 nodes:
+
+| Version | What happened | Change |
+| --- | --- | --- |
+| Every refusal lowers the rate | A burst of 2,200 calls left a node at 2 a second with 4,500 queued, beside a node at 305 | Only as many count as the limit let through |
+| The limit starts at 25% refused | Nodes without a limit held the share near 15%, and crushed those that had one. 61% of checkouts accepted beside captures, and 43% of calls refused in a brownout | 12%, measured over 3 s |
+| A step of 2 a second at any rate | A node at 10 a second fell to the floor on a few unlucky refusals | A twentieth of the rate at most |
+| Trials only by comparing two rates | A node at 4 a second with 5% strays stayed there: 58% accepted | A low limit is lifted after 10 s, then 20 s, and so on |
+| Checkouts are refused when all calls ahead wait 2 s | The first window of captures kept them out for up to 20 s: 90% accepted | They count their own queue, and may wait behind captures |
+
+A gateway that takes under about 15 calls a second from each node still sees nearly 10% of calls refused, because of those trials.
+
+## Slow answers
+
+The timeout follows the answers' times, as TCP's does. But if every call times out there is no sample. Doubling every call's timeout would
+find the gateway's time, and would also leave the whole backlog waiting up to 30 s when a silent gateway returned, out of the 60 that we have. So one call at a time waits longer.
+At a median of 12 s that alone took a minute to adapt, and accepted 81%: the probe was usually a replay, which got 409 at once. A 409 after our own timeout is itself a
+sample, and with it all 12 seeds accepted every checkout.
