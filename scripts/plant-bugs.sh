@@ -106,4 +106,15 @@ plant adopt-any-amount early-resend gateway/HttpAnswers 'if (operation.fingerpri
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 
+# A gateway that breaks its word.
+plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
+plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
+plant trust-search-lag broken-bounds gateway/CallSafety 'else if (isIrreversible())' 'else if (false)' 'canaries.due(ref, nowMs)' null
+plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
+plant search-for-capture broken-bounds gateway/HttpGateway 'PROFILE.needsSearch(call.ref().kind())' true
+plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
+plant forget-first-reversal broken-bounds gateway/Resolution 'made.succeeded() ? made' 'false ? made'
+plant no-canary stuck-calls gateway/CallSafety 'canaries.due(ref, nowMs)' null
+plant fail-while-unanswered stuck-calls gateway/CallSafety 'copyUnanswered || origin != Origin.NOBODY' false
+
 exit "$missed"

@@ -264,6 +264,10 @@ final class Resolution extends PackedCall implements Consumer<Sighting> {
 
     /** Returns false if the gateway has the operation, which then only the gateway can decide. */
     boolean failByOperator() {
+        if (lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH) {
+            // If it was pending, the gateway no longer shows it.
+            pending = null;
+        }
         if (pending == null) {
             safety().failByOperator();
         }
