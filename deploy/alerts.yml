@@ -30,7 +30,7 @@ groups:
           runbook: docs/runbook.md#replicahalted
 
       - alert: ReplicaBehind
-        expr: 'tpay_replicas{state=~"loading|waiting_for_peers|catching_up"} > 0'
+        expr: 'tpay_replicas{state=~"loading|waiting_for_peers|catching_up|no_leader"} > 0'
         for: 15m
         labels:
           severity: ticket

@@ -11,7 +11,7 @@ import { icon } from "./icons.js";
 const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
   warn: "degraded unknown open compensating returned catching_up waiting_for_peers loading",
-  bad: "declined failed down unbalanced halted",
+  bad: "declined failed down no_leader unbalanced halted",
   busy: "pending authorized running canceling draining moving",
   plain: "",
 };

@@ -11,6 +11,7 @@ import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.check.UndoingLeavesASign;
+import pay.tessaly.simulation.consensus.ConsensusSuites;
 import pay.tessaly.simulation.console.Operator;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
@@ -115,7 +116,8 @@ public final class Suites {
             new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
-    public static final List<Listed> ALL = Stream.of(SMALL.stream(), GatewaySuites.all(), ScaleSuites.all())
+    public static final List<Listed> ALL = Stream.of(
+                    SMALL.stream(), GatewaySuites.all(), ScaleSuites.all(), ConsensusSuites.all())
             .flatMap(each -> each)
             .toList();
 

@@ -10,9 +10,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "cluster", description = "Look at a cluster, or take a node out of it.")
+@Command(name = "cluster", description = "Look at a cluster, take a node out of it, or go on without a dead one.")
 public final class ClusterCommand extends RemoteCommand {
     private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration FAILOVER = Duration.ofSeconds(2);
     private static final Duration STUCK = Duration.ofSeconds(30);
 
     @Command(
@@ -36,6 +37,7 @@ public final class ClusterCommand extends RemoteCommand {
             @Parameters(paramLabel = "NODE", description = "Its name.") String node,
             @Option(names = "--cancel", description = "Give a drained or removed node its share again.") boolean cancel)
             throws InterruptedException {
+        requireMajorities(report(), node);
         remote().call(cancel ? "DELETE" : "PUT", pathOf(node) + "/drain");
         if (cancel) {
             output.say(report().json(), node + " will be given its share again.");
@@ -50,6 +52,10 @@ public final class ClusterCommand extends RemoteCommand {
             name = "remove",
             description = "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.")
     int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node) throws InterruptedException {
+        if (staysStoppedWithout(node)) {
+            forceStart(node);
+        }
+        requireMajorities(report(), node);
         remote().call("DELETE", pathOf(node));
         awaitEmpty(node);
         output.say(
@@ -58,8 +64,65 @@ public final class ClusterCommand extends RemoteCommand {
         return 0;
     }
 
+    @Command(
+            name = "start-without",
+            description = "Let the shards that wait for a dead node go on without it. " + Outage.RISK)
+    int startWithout(@Parameters(paramLabel = "NODE", description = "The dead node's name.") String node)
+            throws InterruptedException {
+        forceStart(node);
+        output.say(
+                report().json(),
+                "Every shard of " + node + " has a leader. Start " + node + " again when you can, or remove it.");
+        return 0;
+    }
+
+    /** A node that has only just died leaves its shards without a leader for a moment, which needs nobody's word. */
+    private boolean staysStoppedWithout(String node) throws InterruptedException {
+        if (!new Outage(report()).waitsFor(node)) {
+            return false;
+        }
+        Thread.sleep(FAILOVER);
+        return new Outage(report()).waitsFor(node);
+    }
+
+    /** The order reaches only the replicas that are running, so it is repeated for those that were still loading. */
+    private void forceStart(String node) throws InterruptedException {
+        requireMajorities(report(), node);
+        String path = pathOf(node) + "/start-without";
+        if (!remote().call("POST", path).path("shards").isEmpty()) {
+            System.err.println("Warning: shards go on without " + node + ". " + Outage.RISK);
+        }
+        long startNanos = System.nanoTime();
+        while (true) {
+            Thread.sleep(FAILOVER);
+            ClusterReport report = report();
+            Outage outage = new Outage(report);
+            if (!outage.hasStopped(node)) {
+                return;
+            }
+            if (outage.blocks(node) || System.nanoTime() - startNanos > STUCK.toNanos()) {
+                throw failure(outage);
+            }
+            if (outage.waitsFor(node)) {
+                remote().call("POST", path);
+            }
+        }
+    }
+
+    private static void requireMajorities(ClusterReport report, String node) {
+        Outage outage = new Outage(report);
+        if (outage.blocks(node)) {
+            throw failure(outage);
+        }
+    }
+
+    private static CommandFailure failure(Outage outage) {
+        return new CommandFailure(String.join("\n", outage.advice()));
+    }
+
     private void awaitEmpty(String node) throws InterruptedException {
         int shown = 0;
+        boolean wasStopped = false;
         long shownNanos = System.nanoTime();
         while (true) {
             ClusterReport report = report();
@@ -67,13 +130,19 @@ public final class ClusterCommand extends RemoteCommand {
             if (left.isEmpty()) {
                 return;
             }
-            if (report.nodes()
-                    .anyMatch(each -> each.path("name").asString().equals(node)
-                            && each.path("state").asString().equals("active"))) {
+            requireMajorities(report, node);
+            if (report.json().path("from_directory").asBoolean(true)
+                    && report.nodes()
+                            .anyMatch(each -> each.path("name").asString().equals(node)
+                                    && each.path("state").asString().equals("active"))) {
                 throw new CommandFailure("someone has cancelled the drain of " + node);
             }
             boolean stuck = System.nanoTime() - shownNanos > STUCK.toNanos();
+            if (stuck && wasStopped && new Outage(report).hasStopped(node)) {
+                throw failure(new Outage(report));
+            }
             if (left.size() != shown || stuck) {
+                wasStopped = new Outage(report).hasStopped(node);
                 System.err.println("Replicas left on " + node + ": " + left.size()
                         + (stuck ? ". " + ClusterReport.describe(left.getFirst()) : ""));
                 shown = left.size();

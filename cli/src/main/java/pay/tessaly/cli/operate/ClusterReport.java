@@ -79,6 +79,7 @@ public record ClusterReport(JsonNode json) {
                 leaders.getOrDefault("", 0L),
                 shards().filter(shard -> shard.has("leader") && !isWhole(shard)).count(),
                 shards().filter(shard -> shard.has("move")).count());
+        printSome(new Outage(this).advice(), out);
     }
 
     private static Stream<String> failingChecks(JsonNode node) {

@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.DirectoryCommand;
-import pay.tessaly.cluster.directory.DirectoryQuery;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Member;
@@ -23,18 +22,25 @@ public final class ClusterRoutes {
     private static final int MAX_SHARDS = 16_384;
 
     private final Node node;
+    private final ClusterInspector inspector;
 
     /** Whether this node has asked for the founding, and has yet to say that it happened. */
     private final AtomicBoolean asked = new AtomicBoolean();
 
     public ClusterRoutes(Node node) {
         this.node = node;
+        inspector = new ClusterInspector(node);
     }
 
     public List<Route> routes() {
         return List.of(
                 new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
-                new Route("GET", "/v1/cluster", Route.Access.READ, ClusterRoutes::status),
+                new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
+                new Route(
+                        "POST",
+                        "/v1/cluster/nodes/{name}/start-without",
+                        Route.Access.ADMIN,
+                        exchange -> inspector.startWithout(exchange, member(exchange))),
                 new Route(
                         "PUT",
                         "/v1/cluster/nodes/{name}/drain",
@@ -72,10 +78,7 @@ public final class ClusterRoutes {
     }
 
     private static void setState(Exchange exchange, Member.State state) {
-        String name = exchange.id(4, "name");
-        if (exchange.placement().member(name) == null) {
-            throw Problem.notFound("the cluster has no such node");
-        }
+        String name = member(exchange);
         exchange.lane()
                 .router()
                 .write(
@@ -94,17 +97,19 @@ public final class ClusterRoutes {
                         }));
     }
 
-    private static void status(Exchange exchange) {
-        exchange.lane()
-                .router()
-                .read(
-                        Shard.DIRECTORY_ID,
-                        new DirectoryQuery.Status(),
-                        0,
-                        answer -> exchange.run(() -> {
-                            ClusterStatus status = ClusterStatus.read(Exchange.body(answer));
-                            exchange.json(200, json -> show(status, json));
-                        }));
+    private static String member(Exchange exchange) {
+        String name = exchange.id(4, "name");
+        if (exchange.placement().member(name) == null) {
+            throw Problem.notFound("the cluster has no such node");
+        }
+        return name;
+    }
+
+    private void status(Exchange exchange) {
+        inspector.status(
+                exchange,
+                (status, fromDirectory) -> exchange.json(
+                        200, json -> show(status, json.writeBooleanProperty("from_directory", fromDirectory))));
     }
 
     private static String stateAt(ClusterStatus status, String node, Shard shard) {

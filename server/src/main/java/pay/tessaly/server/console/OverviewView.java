@@ -18,7 +18,8 @@ import tools.jackson.core.JsonGenerator;
 record OverviewView(long wallMs, Placement placement, List<String> answered, Readings readings, Overview.Books books) {
     private static final String CHECKOUT = "/v1/checkouts/{id}";
     private static final Set<String> FAILED_CALLS = Set.of("error", "throttled", "no_answer", "rejected", "mismatch");
-    private static final Set<String> BEHIND = Set.of("loading", "waiting_for_peers", "halted", "catching_up");
+    private static final Set<String> BEHIND =
+            Set.of("loading", "waiting_for_peers", "halted", "catching_up", "no_leader");
     private static final double DEGRADED_FROM = 0.02;
     private static final double DOWN_FROM = 0.9;
 

@@ -28,6 +28,7 @@ calls:
   GET /v1/cluster:
     operationId: getCluster
     summary: The nodes, and where each shard is
+    description: It answers while the directory is down too.
     answers: {200: Cluster}
   PUT /v1/cluster/nodes/{name}/drain:
     operationId: drainNode
@@ -41,6 +42,13 @@ calls:
     operationId: removeNode
     summary: Take a node out for good, alive or dead
     answers: {200: NodeChange}
+  POST /v1/cluster/nodes/{name}/start-without:
+    operationId: startWithoutNode
+    summary: Let the shards that wait for a dead node go on without it
+    description: >-
+      If a node that is left runs on an old copy of its data folder, acknowledged writes may be lost. It applies to the
+      replicas that are stuck at this moment, and needs no directory.
+    answers: {200: ForcedStart}
   GET /v1/intake:
     operationId: getIntake
     summary: Which kinds of new work are accepted
@@ -167,7 +175,7 @@ schemas:
       shard: {type: integer}
       state: {$ref: ReplicaState}
       leading: {type: boolean}
-  ReplicaState: {type: string, examples: [current, loading, down]}
+  ReplicaState: {type: string, examples: [current, catching_up, no_leader, waiting_for_peers, loading, down]}
   Founding:
     type: object
     required: [nodes]
@@ -183,8 +191,9 @@ schemas:
       cluster: {type: string}
   Cluster:
     type: object
-    required: [cluster, version, nodes, shards]
+    required: [cluster, version, from_directory, nodes, shards]
     properties:
+      from_directory: {type: boolean, description: 'False while the directory is down. The nodes were then asked themselves, and the placement is the last that this one knows.'}
       cluster: {type: string}
       version: {$ref: Version}
       nodes: {type: array, items: {$ref: Member}}
@@ -227,6 +236,13 @@ schemas:
       from: {$ref: Id}
       to: {$ref: Id}
       state: {$ref: ReplicaState}
+  ForcedStart:
+    type: object
+    required: [name, shards, warning]
+    properties:
+      name: {$ref: Id}
+      shards: {type: array, items: {type: integer}, description: Those of the node that had no leader.}
+      warning: {type: string}
   NodeChange:
     type: object
     required: [name, state]
