@@ -71,7 +71,14 @@ final class RestartRule {
     }
 
     private boolean isDamaged() {
-        return !hasReachedFloor() && log.filledSeat() != seat;
+        return !hasReachedFloor() && (log.filledSeat() != seat || !isLossCovered());
+    }
+
+    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
+    private boolean isLossCovered() {
+        return log.lost().equals(LogPosition.EMPTY)
+                || (hasEnoughReports()
+                        && reports.values().stream().anyMatch(report -> !report.last.isBefore(log.lost())));
     }
 
     /** @param mayHaveLostData false while the cluster is being founded, or if the operator has accepted a loss */

@@ -37,6 +37,9 @@ final class Voter implements Consensus.Owner {
 
     private static final long EXCLUDED_MS = 500;
 
+    /** A replica whose log was damaged says so until it has heard that a peer has the rest, so a first halt may pass. */
+    private static final int REPORTS_TO_CONFIRM_HALT = 6;
+
     private final Lane lane;
     private final Replicas.Shared shared;
     private final Replica replica;
@@ -49,6 +52,7 @@ final class Voter implements Consensus.Owner {
     private final PeerLink peers;
     private final QuorumKeeper quorum;
     private final boolean acceptsLoss;
+    private long reportsWhileHalted;
     private @Nullable Service service;
     private @Nullable Consensus consensus;
     private @Nullable Leadership leadership;
@@ -264,11 +268,11 @@ final class Voter implements Consensus.Owner {
             throw new CorruptException(
                     "shard " + shardId + " went on without this replica, and without its last entries");
         }
-        boolean wasHalted = rule.isHalted();
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.slot() == slot);
         rule.onReport(from, report, lane.view().placement().isFounded() && !acceptsLoss);
-        if (rule.isHalted() && !wasHalted) {
+        reportsWhileHalted = rule.isHalted() ? reportsWhileHalted + 1 : 0;
+        if (reportsWhileHalted == REPORTS_TO_CONFIRM_HALT) {
             LOG.error("""
                     shard {} is halted: two of its replicas ({}) have lost their data, so the third may lack acknowledged writes. \
                     Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \

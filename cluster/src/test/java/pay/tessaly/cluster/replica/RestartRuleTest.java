@@ -42,6 +42,21 @@ class RestartRuleTest {
     }
 
     @Test
+    void aLogThatWasCutShortIsDamagedUntilAPeersReachesAsFar() {
+        log = Logs.cutShort(new FileDisk(folder), 3, SEAT, at(8));
+        rule = new RestartRule(log, NONCE, SEAT);
+        hear(1, 1, 5, true);
+        hear(2, 1, 7, false);
+        assertThat(rule.isHalted()).isTrue();
+        assertThat(rule.report(1).damaged()).isTrue();
+
+        hear(2, 1, 8, false);
+        assertThat(rule.mayStart()).isTrue();
+        assertThat(rule.report(1).damaged()).isFalse();
+        assertThat(rule.trusts(at(7))).isFalse();
+    }
+
+    @Test
     void startsOnlyOnFreshReportsOfBothPeersAndTakesTheirTerm() {
         start(5, true);
         hear(1, 7, 5, false);

@@ -19,8 +19,20 @@ public final class Logs {
 
     /** A log of this many entries of term 1, whose writes go nowhere. */
     public static ShardLog of(Disk disk, int entries) {
+        return of(disk, entries, new LogState());
+    }
+
+    /** Such a log, filled in this seat, that damage has cut short of a position. */
+    public static ShardLog cutShort(Disk disk, int entries, int seat, LogPosition lost) {
+        LogState state = new LogState();
+        state.filledSeat = seat;
+        state.lost = lost;
+        return of(disk, entries, state);
+    }
+
+    private static ShardLog of(Disk disk, int entries, LogState state) {
         Wal wal = new Wal(new Segments(disk, 1 << 20), _ -> {}, () -> OWNER, 0, 0);
-        ShardLog log = new ShardLog(0, wal, Runnable::run, new LogState());
+        ShardLog log = new ShardLog(0, wal, Runnable::run, state);
         grow(log, entries);
         return log;
     }
