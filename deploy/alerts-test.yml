@@ -14,6 +14,7 @@ tests:
       - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="0.512"}', values: '0+0x200'}
       - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="+Inf"}', values: '0+0x200'}
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+0x200'}
+      - {series: 'tpay_gateway_calls_total{result="mismatch"}', values: '0+0x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '3+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
       - {series: 'tpay_open_breaks', values: '0+0x200'}
@@ -41,6 +42,7 @@ tests:
       - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="0.512"}', values: '0+60x200'}
       - {series: 'tpay_http_request_duration_seconds_bucket{method="PUT",route="/v1/checkouts/{id}",le="+Inf"}', values: '0+60x200'}
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+600x200'}
+      - {series: 'tpay_gateway_calls_total{result="mismatch"}', values: '0+1x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '300+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
       - {series: 'tpay_open_breaks', values: '3+0x200'}
@@ -53,4 +55,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 16
+          - value: 17

@@ -74,6 +74,14 @@ groups:
           summary: 'Over 10% of gateway calls fail'
           runbook: docs/runbook.md#gatewayfailing
 
+      - alert: GatewayMismatch
+        expr: 'sum(increase(tpay_gateway_calls_total{result="mismatch"}[15m])) > 0'
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'The gateway has shown operations that were not the ones asked for'
+          runbook: docs/runbook.md#gatewaymismatch
+
       - alert: OutcomeUnknownTooLong
         expr: 'max(tpay_unknown_outcome_age_seconds) > 120'
         for: 1m
