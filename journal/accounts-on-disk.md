@@ -36,3 +36,7 @@ Three default nodes limited to four lanes each, so 12 ledger shards, on a machin
 | A node killed and started | Ready in 7 s |
 | A node wiped and started | Ready in 22 s |
 | All three killed and started | Ready in 9 s, and `verify` passed again |
+| `restore` | 45 s |
+
+About 450 to 560 MB of a node's heap were live. The images are large enough to take whole regions of the old generation, which
+the fixed young one leaves at 950 MB, so each node made up to two full collections. On the one we looked at they took 81 to 118 ms.

@@ -18,6 +18,7 @@ import pay.tessaly.simulation.world.World;
 public final class EarlyResends implements Scenario {
     private static final String PAYOUT = "/v1/sellers/a/payouts/slow";
     private static final String RUN_PAYOUT = "/v1/sellers/b/payouts/run-monday";
+    private static final String PENDING_PAYOUT = "/v1/sellers/d/payouts/run-monday";
     private static final String AMOUNT = "{\"currency\": \"USD\", \"amount\": 300}";
     private static final String REFUND = "/v1/checkouts/refunded/refunds/r";
     private static final String PART = "{\"seller\": \"b\", \"amount\": 400}";
@@ -55,6 +56,9 @@ public final class EarlyResends implements Scenario {
         expect(client.await("POST", "/v1/checkouts/shipped/capture?wait=3", ""), "status", "completed");
         submit("abandoned", "c", MANUAL);
         expect(client.await("PUT", RUN_PAYOUT + "?wait=3", AMOUNT), "status", "paid");
+        submit("covering", "d", "");
+        world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        expect(client.await("PUT", PENDING_PAYOUT + "?wait=1", AMOUNT), "status", "pending");
         world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [25000, 25000]}"));
         expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
         world.gateway().setWeather(Weather.INSTANT);
@@ -62,6 +66,8 @@ public final class EarlyResends implements Scenario {
         RestoreSteps steps = new RestoreSteps(world);
         steps.startAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
+        submit("covering", "d", "");
+        client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200"));
         resendUntilThePayoutIsBooked();
         // A payout run that is made again uses its id for whatever the balance is by then.
         expect(client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
@@ -88,6 +94,8 @@ public final class EarlyResends implements Scenario {
         expect(client.await("POST", "/v1/checkouts/abandoned/cancel?wait=3", ""), "status", "compensated");
 
         expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
+        world.time().passMs(RESEND_MS);
+        expect(client.await("GET", PENDING_PAYOUT, ""), "reason", "declined");
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {

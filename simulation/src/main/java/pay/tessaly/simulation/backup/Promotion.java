@@ -29,7 +29,7 @@ public final class Promotion implements Scenario {
     private static final String RETURNED = "/v1/sellers/returned/payouts/p";
     private static final String PAYOUT = "{\"currency\": \"USD\", \"amount\": 1000}";
     private static final String MANUAL_ORDER = order("late").replace("\"legs\"", "\"capture\": \"manual\", \"legs\"");
-    private static final String SLOW_BANK = "{\"async\": 1, \"latency_ms\": {\"p50\": 100000, \"p99\": 100000}}";
+    static final String SLOW_BANK = "{\"async\": 1, \"latency_ms\": {\"p50\": 100000, \"p99\": 100000}}";
     private static final Response REJECTED = new Response(400, Headers.JSON, new byte[0]);
     private static final long QUIET_MS = 70_000;
 

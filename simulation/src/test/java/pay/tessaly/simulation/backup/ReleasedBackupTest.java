@@ -51,10 +51,17 @@ class ReleasedBackupTest {
         assertThat(client.await("GET", "/v1/journal?after=" + CURSOR_AFTER_BACKUP, "")
                         .status())
                 .isEqualTo(410);
-        client.await("PUT", "/v1/verifications/v", "{}");
-        world.time().passMs(2000);
-        assertThat(client.await("PUT", "/v1/verifications/v", "{}").text("status"))
-                .isEqualTo("passed");
+        assertThat(verify()).isEqualTo("passed");
+    }
+
+    /** The leaders are still moving to their places, and each new one starts again. */
+    private String verify() {
+        String status = "running";
+        for (int polls = 0; polls < 20 && status.equals("running"); polls++) {
+            world.time().passMs(500);
+            status = client.await("PUT", "/v1/verifications/v", "{}").text("status");
+        }
+        return status;
     }
 
     /** A cluster is founded first only to give the machines their names and addresses. */
