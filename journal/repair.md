@@ -41,3 +41,10 @@ last committed entry. The peers had that entry but not the news of its commit, a
 replica that waited for them. Letting it answer their probes fails when its log is the longest, since nobody else may then lead. Now it tells
 them that the entry is committed, and they apply it without a leader.
 
+## Results
+
+`scripts/simulate.sh damaged-logs --seeds 500` damages two or three nodes, as a rule with one lagging: 340 seeds were repaired, 160
+halted, and none lost a checkout in silence. Before the restart rule counted a log that was cut short as damaged, 3 of the first 39 did.
+
+Of six planted bugs in this code, five are found within 40 seeds. Ignoring the summary's positions isn't found in 600, probably because the suite's last checkout
+leaves later entries that say the same. `WalTest` covers that case.
