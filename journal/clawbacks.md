@@ -40,6 +40,7 @@ The uncertain part waits in `platform:refunds_due`, which already holds the refu
 - **Old chargebacks are converted at the upgrade,** in one log entry, at a few look-ups each. A feed that release 0.2 stopped at a won dispute then goes on.
   That release kept only the sum of a leg's refunds and chargebacks, so their fee and tax can be told apart only to within a unit. I took that for harmless. Seed 26 of
   `upgrade-books` then failed a refund late, the total went to -1, and the node stopped. The subtraction is now bounded.
+  Seed 10 found that it kept no amount for a returned payout either, so a second part became a break. Those are converted too.
 
 ## Each gateway's position
 

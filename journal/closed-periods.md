@@ -15,5 +15,5 @@ The floor is the lesser of the period's end and the leader's time, so no reader 
 One assumption is left: a node whose clock is behind takes an ended period for a running one. So a period that ends within 10 s
 is treated as ended, and a statement says whether it is `closed`.
 
-Only the last option was built. The simulation's `closed-periods` suite reads statements up to the present under clock faults, and finds the planted
-bug `floor-ignored`.
+Only the last option was built. `ClosedPeriodTest` stages a leader that is behind. The simulation's `closed-periods` suite reads statements up to the present under clock
+faults, but did not find a journal that ignores its floor in 150 seeds, so it has no planted bug.

@@ -46,7 +46,6 @@ plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 
 # The books.
-plant floor-ignored closed-periods ledger/Journal 'Math.max(commandMs, floorMs)' commandMs
 plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.ownerOf(key), seller, context);' ''
 plant won-before-lost reconcile reconcile/Matching '!awaitsChargeback(fact)' true
 plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount

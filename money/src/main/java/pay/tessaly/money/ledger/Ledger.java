@@ -168,8 +168,29 @@ public final class Ledger implements Book {
         return finance;
     }
 
+    /** For a return that release 0.2 booked. Its amount goes beside the payout, whose new record would be a second event. */
+    public void noteFirstReturn(String payoutOperation, long amount) {
+        archive.append(Stored.LATE_FACT_INDEX, returnKey(payoutOperation), out -> out.number(amount));
+    }
+
+    /** The payout, with all that has come back of it. */
+    public @Nullable Payout findWithReturns(String key) {
+        Payout payout = payouts.find(key);
+        if (payout != null && payout.lacksReturnedAmount()) {
+            Archive.Item noted = archive.find(returnKey(payout.step().operation()));
+            if (noted != null) {
+                payout.setFirstReturn(noted.value().number());
+            }
+        }
+        return payout;
+    }
+
+    private static String returnKey(String payoutOperation) {
+        return "!returned:" + payoutOperation;
+    }
+
     public void markReturned(String key, long amount) {
-        Payout payout = requireNonNull(payouts.find(key));
+        Payout payout = requireNonNull(findWithReturns(key));
         if (level.atLeast(FeatureLevel.V0_3)) {
             payout.addReturn(amount);
         } else {

@@ -104,6 +104,15 @@ public final class Payout implements Saga {
         phase = Phase.RETURNED;
     }
 
+    boolean lacksReturnedAmount() {
+        return phase == Phase.RETURNED && returns == 0;
+    }
+
+    void setFirstReturn(long part) {
+        returns = 1;
+        returnedAmount = part;
+    }
+
     void addReturn(long part) {
         Invariant.check(part <= returnable(), "no more comes back than was paid");
         phase = Phase.RETURNED;

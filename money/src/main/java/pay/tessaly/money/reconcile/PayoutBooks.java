@@ -40,11 +40,12 @@ public record PayoutBooks(Ledger shard) implements Books {
     @Override
     public Fit fit(Movement fact, OperationRef parent) {
         boolean failed = fact.type() == Movement.Type.PAYOUT_FAILURE;
-        if (!(failed || fact.type() == Movement.Type.PAYOUT_RETURN)
-                || !(shard.find(Saga.key(parent.owner(), parent.part())) instanceof Payout payout)) {
+        Payout payout = shard.findWithReturns(Saga.key(parent.owner(), parent.part()));
+        if (payout == null || !(failed || fact.type() == Movement.Type.PAYOUT_RETURN)) {
             return Fit.NEVER;
         }
-        if (!payout.isFinal()) {
+        // Until the upgrade, a shard can't tell how much of a returned payout is left to come back.
+        if (!payout.isFinal() || (payout.phase() == Payout.Phase.RETURNED && !level().atLeast(FeatureLevel.V0_3))) {
             return Fit.LATER;
         }
         return payout.returnable() > 0

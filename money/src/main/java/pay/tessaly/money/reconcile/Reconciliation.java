@@ -154,11 +154,19 @@ public final class Reconciliation implements Encodable {
 
     /** Follows {@link pay.tessaly.money.saga.Book#upgrade}. */
     public void upgrade(FeatureLevel next) {
-        if (!level.atLeast(FeatureLevel.V0_3)
-                && next.atLeast(FeatureLevel.V0_3)
-                && books instanceof CheckoutBooks checkouts) {
+        if (!level.atLeast(FeatureLevel.V0_3) && next.atLeast(FeatureLevel.V0_3)) {
             for (int number = 1; number <= lateFacts; number++) {
-                new FirstLevelChargebacks(checkouts.shard()).handOver(archive, positionOf(number));
+                long position = positionOf(number);
+                switch (books) {
+                    case CheckoutBooks checkouts ->
+                        new FirstLevelChargebacks(checkouts.shard()).handOver(archive, position);
+                    case PayoutBooks payouts -> {
+                        Movement fact = LateFact.read(archive.read(position).value())
+                                .booked()
+                                .movement();
+                        payouts.shard().noteFirstReturn(fact.parent(), fact.amount());
+                    }
+                }
             }
         }
         level = next;
