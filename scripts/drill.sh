@@ -182,10 +182,10 @@ drill_holds() {
   note_cpu $((HOLD_S - 2)) 1 2 3
   echo "with no holds"
   report || true
-  local placed lot=$((HOLDS < 5000000 ? HOLDS : 5000000))
-  for ((placed = 0; placed < HOLDS; placed += lot)); do
+  local missing
+  while missing=$((HOLDS - $(gauge parked_holds))) && ((missing > 0)); do
     show_memory
-    place_holds "$lot" || true
+    place_holds $((missing < 5000000 ? missing : 5000000)) || true
     jq -e .audit_clean "$folder/fill.json" >/dev/null || { cat "$folder/fill.log" && exit 1; }
   done
   show_memory
