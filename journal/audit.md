@@ -63,3 +63,11 @@ Under G1, against the stand-in, `peer.json` at 100,000 took 1.9 cores. `sale.jso
 `AuditTest` builds a clean record, spoils it in one way for each test, and expects exactly the promises that this
 breaks. Among them are a double capture, a lost checkout and an unbalanced entry. `TrafficTest` does the same over
 sockets for a node that forgets checkouts or accepts a reused id.
+
+## A false alarm: payouts that seemed 97 s late
+
+A brownout with node faults at 25,000 a second broke `in_time` for a payout and a refund. The audit was wrong. Their submits had
+got a 504 and then refusals, so the generator never saw them and stopped asking. They had no `finished_at`, so the
+first sight of them, in the final sweep, was taken for their finish. They now have one, which is held against their last entry and their
+gateway operation as a checkout's is, and the generator goes on asking for a resource that is in doubt. The same runs
+reported calls still under way at the gateway: those were reads of the settlement feed, which never stop.

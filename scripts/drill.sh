@@ -182,10 +182,9 @@ drill_holds() {
   note_cpu $((HOLD_S - 2)) 1 2 3
   echo "with no holds"
   report || true
-  local missing
-  while missing=$((HOLDS - $(gauge parked_holds))) && ((missing > 0)); do
+  while lacks_holds; do
     show_memory
-    place_holds $((missing < 5000000 ? missing : 5000000)) || true
+    place_holds
     jq -e .audit_clean "$folder/fill.json" >/dev/null || { cat "$folder/fill.log" && exit 1; }
   done
   show_memory
@@ -205,7 +204,7 @@ drill_expiry() {
   node_env=("LD_PRELOAD=$shim" FAKETIME=-8d FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1)
   found_cluster 3
   # The audit can't pass while the nodes' clocks are wrong.
-  place_holds "$HOLDS" || true
+  while lacks_holds; do place_holds; done
   show_memory
   stop_nodes KILL 1 2 3
   node_env=()
@@ -222,6 +221,7 @@ drill_expiry() {
   note "$(curl -s -H "authorization: Bearer $TPAY_GATEWAY_KEY" "$gateway/sim/stats" | jq '.answers.void["200"]') voids"
 }
 
+lacks_holds() { (($(gauge parked_holds) < HOLDS)); }
 has_no_holds() { (($(gauge parked_holds) == 0)); }
 
 require_load() {

@@ -106,13 +106,15 @@ start_sale() {
   origin_ms=$(($(now_ms) - 1000))
 }
 
-# place_holds COUNT: about this many manual checkouts of sale.json's carts, which are audited and left open.
+# Offers what is missing of HOLDS, and 5 million at most: manual checkouts of sale.json's carts, audited and left open.
 place_holds() {
-  jq --argjson seconds $(($1 / FILL_RATE + 6)) '.duration_s = $seconds | .pass = {}
+  local missing=$((HOLDS - $(gauge parked_holds)))
+  rm -f "$folder/fill.json"
+  jq --argjson seconds $(((missing < 5000000 ? missing : 5000000) / FILL_RATE + 6)) '.duration_s = $seconds | .pass = {}
     | .arrival = [{at_s: 0, rate: 0}, {at_s: 10, rate: 1}] | .gateway = [{at_s: 0, latency_ms: {p50: 20, p99: 100}}]
     | .client = {manual_capture: {share: 1, left_open: 1}}' "$scripts/../workloads/sale.json" >"$folder/holds.json"
   taskset -c "$TOOL_CPUS" "$tpay" load "$folder/holds.json" --base "$FILL_RATE" --gateway "$gateway" --url "$(urls 1 2 3)" \
-    --json "$folder/fill.json" >"$folder/fill.log" 2>&1
+    --json "$folder/fill.json" >"$folder/fill.log" 2>&1 || [[ -f $folder/fill.json ]] || { cat "$folder/fill.log" && exit 1; }
 }
 
 # gauge NAME: its sum over three nodes.

@@ -117,7 +117,7 @@ public final class Suites {
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
     public static final List<Listed> ALL = Stream.of(
-                    SMALL.stream(), GatewaySuites.all(), ScaleSuites.all(), ConsensusSuites.all())
+                    SMALL.stream(), GatewaySuites.all(), ScaleSuites.all(), ConsensusSuites.all(), HoldSuites.all())
             .flatMap(each -> each)
             .toList();
 

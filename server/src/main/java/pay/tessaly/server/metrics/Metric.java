@@ -8,7 +8,7 @@ public enum Metric {
     HTTP_REQUEST_DURATION(Type.TIMES, "Time to answer, for requests that didn't ask to wait.", "method", "route"),
     REFUSALS(Type.COUNTER, "Requests that were answered with 429, 503 or 504.", "status", "cause"),
     CHECKOUTS(Type.COUNTER, "Checkouts that ended: completed, or why they were compensated.", "outcome"),
-    OPEN_CHECKOUTS(Type.GAUGE, "Checkouts that aren't final, on the shards that this node leads."),
+    OPEN_CHECKOUTS(Type.GAUGE, "Checkouts that are neither final nor parked, on the shards that this node leads."),
     GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result"),
     GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out."),
     OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome."),
@@ -34,7 +34,9 @@ public enum Metric {
     HEALTH_CHECK_FAILING(Type.GAUGE, "1 while this node fails the health check.", "check"),
     NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready."),
     PENDING_OPERATION_AGE(Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind"),
-    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result");
+    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result"),
+    PARKED_HOLDS(
+            Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads.");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -50,6 +50,7 @@ final class CheckoutTenure extends BookTenure {
     private void measure(Readings readings) {
         long wallMs = site.lane().loop().wallMs();
         readings.add(Metric.OPEN_CHECKOUTS, orchestrator.openCheckoutCount());
+        readings.add(Metric.PARKED_HOLDS, orchestrator.parkedHolds().count());
         readings.add(Metric.OUTBOX_ENTRIES, orchestrator.outbox().size());
         readings.add(
                 Metric.OUTBOX_LAG,

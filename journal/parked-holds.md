@@ -1,0 +1,43 @@
+# Parking holds on disk
+
+**Problem.** A manual checkout waits up to 7 days, and 0.2.2 kept it in memory all that time, counted against a shard's limit
+of 100,000 open checkouts. At 1.2 million holds a default cluster refused every checkout and refund until holds ended.
+
+**Why not just raise the limit.** Three things walked every open saga on the shard's event loop. We measured them on one
+`Orchestrator` with 1.67 million four-leg holds, which is a shard's share of 20 million. Times are thread CPU, from one run on a busy machine.
+
+| | In memory, packed, as in 0.2.2 | Parked |
+| --- | --- | --- |
+| The checkpoint's image | 283 MB, written in 286 ms | 25 KB, in 6 ms when cold |
+| The search for overdue checkouts, once a second | 234 ms | 0.3 ms |
+| A new leader's search for open calls | 1,221 ms | 0.1 ms |
+| History | none | 179 bytes a hold, the deadline index included |
+
+A node has twelve such shards, so the images alone would be 3.4 GB in a heap of 2.2 GB.
+
+**Choice.** An idle hold is a record in the history under its own id, like a final checkout, but of a kind that events and
+reconciliation pass over. Reads, repeats of its submit, backups, copies to a new replica and repairs then need no new code. Any change puts
+it back in memory, and it is parked again if it is left idle, as often as needed. It is parked at once rather than after a quiet
+spell, which would need a timer and would leave memory growing with the rate.
+
+**The deadline index.** Only the last row was built; the others were ruled out by reasoning.
+
+| Option | Against it |
+| --- | --- |
+| A second RocksDB keyspace, ordered by deadline | The index lags the log and differs between replicas, so `apply` couldn't use it. It would need deletes, and its own rebuild |
+| A cursor over the history, since deadlines nearly follow its order | It reads a week of all other records again. A hold that is authorized late, or parked twice, is out of order |
+| Pages of pages, for strictly constant memory | With deadlines in mixed order, a page is loaded and spilled again for nearly every entry |
+| **Sorted pages of 1,024 in the history, with one cursor each in memory** | Memory is not quite constant: about 70 bytes for each 1,024 parkings of the last week, or 1.4 MB for 20 million |
+
+Entries are never removed early. When a captured hold's entry falls due, it costs each replica a look-up and two reads, and is
+dropped. A bitmap of live entries would save that, but would put a bit for each hold back into every checkpoint.
+
+**Expiry has two steps.** `WakeDue` takes entries from the index and puts their holds in memory, in one command. The leader then
+expires them like any overdue checkout. The cheaper way, where the leader reads the index, proposes the expiries and then
+moves a mark, loses a hold for good whenever an expiry does nothing: a clock has stepped back, or a restored cluster must first look the hold up.
+
+A leader wakes 64 entries at a time, and stops while 1,000 are waiting for their voids. Since a void can then come minutes after the deadline, a
+capture that arrives in between expires its hold first.
+
+**Checks.** The simulation's `holds` and `old-holds` suites switch the nodes off for a week, and let the holds end under faults.
+[The docs](../docs/holds.md#measured) have the runs on real processes.
