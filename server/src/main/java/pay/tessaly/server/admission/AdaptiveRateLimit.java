@@ -41,6 +41,9 @@ final class AdaptiveRateLimit {
     /** Without a refusal, the rate grows ever faster from this time on. */
     private static final long CALM_MS = 2000;
 
+    /** The gateway's allowance for bursts hides a rise for a while, and the refusals that follow hit other nodes too. */
+    private static final double MAX_CALM_STEP_PER_S = 8;
+
     private static final long LIFT_MS = 20_000;
 
     /** A rate under this gives too few refusals to learn from. So its limit is lifted for a trial, less often each time. */
@@ -145,7 +148,7 @@ final class AdaptiveRateLimit {
     private void adjust(int answeredNow, int refusedNow, double targetShare) {
         double calm = Math.min((double) calmMs / CALM_MS, calmAnswers * targetShare);
         double step = Math.min(STEP_PER_S, perS / 20);
-        double grown = perS + answeredNow * Math.min(1, targetShare * Math.max(step, STEP_PER_S * calm * calm));
+        double grown = perS + answeredNow * targetShare * Math.clamp(STEP_PER_S * calm * calm, step, MAX_CALM_STEP_PER_S);
         // A rate that isn't being used says nothing, so it doesn't grow, and a refusal takes it back.
         double provedPerS = 2 * sent.perS() + SAMPLE_CALLS;
         if (refusedNow == 0) {
