@@ -65,8 +65,12 @@ The simulation's suites (`AdmissionSuites`) found these faults in our first vers
 | A step of 2 a second at any rate | A node at 10 a second fell to the floor on a few unlucky refusals | A twentieth of the rate at most |
 | Trials only by comparing two rates | A node at 4 a second with 5% strays stayed there: 58% accepted | A low limit is lifted after 10 s, then 20 s, and so on |
 | Checkouts are refused when all calls ahead wait 2 s | The first window of captures kept them out for up to 20 s: 90% accepted | They count their own queue, and may wait behind captures |
+| Every node speeds up alike when refusals stop | A run's node overshot by a third, and the refusals cut a node with checkouts from 52 a second to 13: 93% accepted | A run's node rises by at most 4% a second. 8 seeds then accepted 99.99% |
 
 A gateway that takes under about 15 calls a second from each node still sees nearly 10% of calls refused, because of those trials.
+
+The design rests on refused calls coming back. In a model without that, three nodes each took the others' excess for strays, and stayed at 63% refused.
+With retries the share passes any threshold and all learn together. A job that can only refill a window might hold such a state; none of the suites did.
 
 ## Slow answers
 
@@ -74,3 +78,12 @@ The timeout follows the answers' times, as TCP's does. But if every call times o
 find the gateway's time, and would also leave the whole backlog waiting up to 30 s when a silent gateway returned, out of the 60 that we have. So one call at a time waits longer.
 At a median of 12 s that alone took a minute to adapt, and accepted 81%: the probe was usually a replay, which got 409 at once. A 409 after our own timeout is itself a
 sample, and with it all 12 seeds accepted every checkout.
+
+## At full size
+
+One run each, on a machine that was far too busy for timings to mean anything.
+
+| Run | Result |
+| --- | --- |
+| `scripts/simulate.sh capture-flood --seeds 1`: 120,000 holds captured by 500 clients at 100 calls a second, beside 10 checkouts a second | All completed, every checkout accepted, 1.6% of calls refused |
+| Three default nodes and `./tpay gateway` at 100 calls a second. 740,000 holds, each asked to capture once, within 97 s | 9,659 accepted and all completed 15 s later. The rest got 429, and all nodes stayed ready |

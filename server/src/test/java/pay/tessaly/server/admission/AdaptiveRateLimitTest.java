@@ -9,7 +9,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Nodes with more to send than the gateway takes, at sizes that the simulation can't reach. */
+/**
+ * Nodes with more to send than the gateway takes, at sizes that the simulation can't reach. As in the product, a
+ * refused call comes back, here a second later on average, and a node under a limit takes on only what it can send.
+ */
 class AdaptiveRateLimitTest {
     private static final int STEP_MS = 20;
 
@@ -17,10 +20,12 @@ class AdaptiveRateLimitTest {
 
     private final Random random = new Random(1);
     private List<AdaptiveRateLimit> nodes = List.of();
+    private double[] retries = {};
     private double tokens;
 
     private void start(int count) {
         nodes = Stream.generate(AdaptiveRateLimit::new).limit(count).toList();
+        retries = new double[count];
     }
 
     private Result run(double demandPerS, double capacityPerS, double strayShare, int seconds) {
@@ -28,14 +33,18 @@ class AdaptiveRateLimitTest {
         long refused = 0;
         for (int step = 0; step < seconds * 1000 / STEP_MS; step++) {
             tokens = Math.min(capacityPerS, tokens + capacityPerS * STEP_MS / 1000);
-            int[] calls = nodes.stream()
-                    .mapToInt(node -> round(Math.min(demandPerS / nodes.size(), node.perS()) * STEP_MS / 1000))
-                    .toArray();
+            int[] calls = new int[nodes.size()];
+            for (int i = 0; i < calls.length; i++) {
+                double perS = Math.min(demandPerS / calls.length + retries[i], nodes.get(i).perS());
+                calls[i] = round(perS * STEP_MS / 1000);
+                retries[i] -= Math.min(retries[i], perS) * STEP_MS / 1000;
+            }
             double passing = Arrays.stream(calls).sum() * (1 - strayShare);
             double acceptedShare = (1 - strayShare) * Math.min(1, Math.max(0, tokens) / Math.max(1, passing));
             for (int i = 0; i < calls.length; i++) {
                 int accepted = round(calls[i] * acceptedShare);
                 tokens -= accepted;
+                retries[i] += calls[i] - accepted;
                 sent += calls[i];
                 refused += calls[i] - accepted;
                 nodes.get(i).pass(STEP_MS);
@@ -68,7 +77,7 @@ class AdaptiveRateLimitTest {
             start(3);
             run(demand, capacity, 0, 30);
             run(demand, 1e9, share, 60);
-            assertThat(run(demand, 1e9, share, 60).acceptedPerS()).isGreaterThan(0.95 * demand * (1 - share));
+            assertThat(run(demand, 1e9, share, 60).acceptedPerS()).isGreaterThan(0.95 * demand);
         }
     }
 
