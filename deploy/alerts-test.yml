@@ -16,6 +16,10 @@ tests:
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+0x200'}
       - {series: 'tpay_gateway_calls_total{result="mismatch"}', values: '0+0x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '3+0x200'}
+      - {series: 'tpay_pending_operation_age_seconds{kind="capture"}', values: '5+0x200'}
+      - {series: 'tpay_pending_operation_age_seconds{kind="payout"}', values: '90000+0x200'}
+      - {series: 'tpay_authorizations_total{result="succeeded"}', values: '0+540x200'}
+      - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
       - {series: 'tpay_open_breaks', values: '0+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
@@ -44,6 +48,10 @@ tests:
       - {series: 'tpay_gateway_calls_total{result="no_answer"}', values: '0+600x200'}
       - {series: 'tpay_gateway_calls_total{result="mismatch"}', values: '0+1x200'}
       - {series: 'tpay_unknown_outcome_age_seconds', values: '300+0x200'}
+      - {series: 'tpay_pending_operation_age_seconds{kind="capture"}', values: '300+0x200'}
+      - {series: 'tpay_pending_operation_age_seconds{kind="payout"}', values: '90000+0x200'}
+      - {series: 'tpay_authorizations_total{result="succeeded"}', values: '0+1x200'}
+      - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
       - {series: 'tpay_open_breaks', values: '3+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
@@ -55,4 +63,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 17
+          - value: 19

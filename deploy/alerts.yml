@@ -82,6 +82,24 @@ groups:
           summary: 'The gateway has shown operations that were not the ones asked for'
           runbook: docs/runbook.md#gatewaymismatch
 
+      - alert: CapturesPending
+        expr: 'max(tpay_pending_operation_age_seconds{kind="capture"}) > 120'
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: 'The gateway has kept a capture pending for {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#capturespending
+
+      - alert: AuthorizationsDeclined
+        expr: 'sum(increase(tpay_authorizations_total{result="declined"}[10m])) > 10 and sum(rate(tpay_authorizations_total{result="declined"}[2m])) / sum(rate(tpay_authorizations_total[2m])) > 0.8'
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: 'The gateway declines over 80% of authorizations'
+          runbook: docs/runbook.md#authorizationsdeclined
+
       - alert: OutcomeUnknownTooLong
         expr: 'max(tpay_unknown_outcome_age_seconds) > 120'
         for: 1m

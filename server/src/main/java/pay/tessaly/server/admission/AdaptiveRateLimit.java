@@ -148,7 +148,8 @@ final class AdaptiveRateLimit {
     private void adjust(int answeredNow, int refusedNow, double targetShare) {
         double calm = Math.min((double) calmMs / CALM_MS, calmAnswers * targetShare);
         double step = Math.min(STEP_PER_S, perS / 20);
-        double grown = perS + answeredNow * targetShare * Math.clamp(STEP_PER_S * calm * calm, step, MAX_CALM_STEP_PER_S);
+        double grown =
+                perS + answeredNow * targetShare * Math.clamp(STEP_PER_S * calm * calm, step, MAX_CALM_STEP_PER_S);
         // A rate that isn't being used says nothing, so it doesn't grow, and a refusal takes it back.
         double provedPerS = 2 * sent.perS() + SAMPLE_CALLS;
         if (refusedNow == 0) {

@@ -35,7 +35,8 @@ class AdaptiveRateLimitTest {
             tokens = Math.min(capacityPerS, tokens + capacityPerS * STEP_MS / 1000);
             int[] calls = new int[nodes.size()];
             for (int i = 0; i < calls.length; i++) {
-                double perS = Math.min(demandPerS / calls.length + retries[i], nodes.get(i).perS());
+                double perS = Math.min(
+                        demandPerS / calls.length + retries[i], nodes.get(i).perS());
                 calls[i] = round(perS * STEP_MS / 1000);
                 retries[i] -= Math.min(retries[i], perS) * STEP_MS / 1000;
             }
