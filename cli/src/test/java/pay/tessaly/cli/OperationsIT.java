@@ -272,16 +272,17 @@ class OperationsIT {
 
     @Test
     void aNodeRefusesAnAdminKeyThatCouldBeGuessed() throws Exception {
-        assertThat(tpay(
-                        1,
-                        Map.of("TPAY_ADMIN_KEY", "fifteen-letters"),
-                        "node",
-                        "--name=n8",
-                        "--data=n8",
-                        "--join=127.0.0.1:1",
-                        "--http=127.0.0.1:1",
-                        "--listen=127.0.0.1:1",
-                        "--gateway=" + cluster.gatewayUrl()))
+        assertThat(Tpay.start(
+                                folder,
+                                Map.of("TPAY_ADMIN_KEY", "fifteen-letters"),
+                                "node",
+                                "--name=n8",
+                                "--data=n8",
+                                "--join=127.0.0.1:1",
+                                "--http=127.0.0.1:1",
+                                "--listen=127.0.0.1:1",
+                                "--gateway=" + cluster.gatewayUrl())
+                        .expectExit(1))
                 .contains("at least 16 characters");
     }
 

@@ -216,7 +216,7 @@ schemas:
     type: object
     required: [check, detail]
     properties:
-      check: {type: string, examples: [disk, clock, gateway_key]}
+      check: {type: string, examples: [disk, clock, gateway]}
       detail: {type: string}
   Shard:
     type: object
