@@ -24,6 +24,7 @@ tests:
       - {series: 'tpay_open_breaks', values: '0+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
+      - {series: 'tpay_health_check_failing{check="clock"}', values: '0+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '0+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '30000000+0x200'}
       - {series: 'tpay_last_backup_timestamp_seconds', values: '60+0x200'}
@@ -56,6 +57,7 @@ tests:
       - {series: 'tpay_open_breaks', values: '3+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
+      - {series: 'tpay_health_check_failing{check="clock"}', values: '1+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '86400+0x200'}
       - {series: 'tpay_last_backup_timestamp_seconds', values: '-100000+0x200'}
@@ -63,4 +65,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 19
+          - value: 20

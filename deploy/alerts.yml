@@ -136,6 +136,15 @@ groups:
           summary: 'Reconciliation is {{ $value | humanizeDuration }} behind'
           runbook: docs/runbook.md#reconciliationbehind
 
+      - alert: HealthCheckFailing
+        expr: 'tpay_health_check_failing > 0'
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: '{{ $labels.instance }} fails the health check {{ $labels.check }}'
+          runbook: docs/runbook.md#healthcheckfailing
+
       - alert: DiskFilling
         expr: 'tpay_disk_free_bytes < 5 * 2^30 or predict_linear(tpay_disk_free_bytes[1h], 6 * 3600) < 0'
         for: 10m

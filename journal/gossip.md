@@ -32,3 +32,13 @@ node's own copy of the placement, for the directory's three replicas only, which
 starts and records the rest. It uses the directory's own rule, 3 s of silence at the old address, and never goes back
 while the new address answers, so two nodes of one name don't get a seat's letters in turn. Answers carry the sender's
 name, because an old address may now be another member's.
+
+## What the pings cost
+
+`scripts/simulate.sh nodes-N --seeds 1`, idle, as 0.2.2 / with pings. The second build had other changes too.
+
+| Nodes | 10 | 100 | 1,000 |
+| --- | --- | --- | --- |
+| Packets a node a second | 214 / 234 | 138 / 154 | 111 / 127 |
+| Peers a node | 7 / 9 | 10 / 19 | 10 / 19 |
+| Packets a second to the busiest node | 268 / 300 | 624 / 659 | 3,018 / 3,137 |
