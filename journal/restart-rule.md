@@ -39,4 +39,6 @@ lowering is safe. It now stops only when two are known to be damaged (f654ae6).
 passed for intact, and a second wipe wouldn't have halted the shard. Now a replica records the seat in which it last
 reached a floor, and is damaged until it has that record.
 
+[Quorum marks](quorum-marks.md) later lifted the wait for a dead peer.
+
 **What it can't do.** Two old copies at once look like two healthy replicas.

@@ -1,0 +1,39 @@
+# Restarting while a peer is dead
+
+**Problem.** Under [the restart rule](restart-rule.md) a replica starts only after both peers have answered. So one dead
+node and a routine restart of another stopped their shards, and the directory too, which `cluster remove` needs.
+
+| Option | Outcome |
+| --- | --- |
+| Start on one peer's word | Loses a commit that only the dead node and the restarted one's lost past held. Planted as `one-report` |
+| A note on disk after a clean stop | Not built: an old copy of the disk has the note too |
+| **Marks in the log that take the silent replica out of the quorums** | Chosen. Once it is out, every commit is on both survivors, so either one's word is enough |
+| **An operator's command, where it wasn't out** | Chosen too. The survivors can't tell a harmless restart from an old disk |
+
+A slot goes `in`, `leaving`, `out`, `returning`, `in`. `QuorumMark` has the argument. A mark is an entry of its own, and
+one that says "all in" takes no bytes in checkpoints, copies and reports, so those keep their old form.
+
+**When.** After 20 s of silence, or 1 s while another replica waits to stop. The price is that a replica that is out can't
+stand in for a survivor that dies, so it is taken out late and put back at its first answer. 20 s wasn't tuned: it is
+longer than a restart, and well within the minute after which a restart must be safe.
+
+**Each rule removed,** with `scripts/plant-bugs.sh`. The `absences` suite stages each letter by letter. For the three rules
+about moves it checks that the new host waits, and doesn't play the loss to its end.
+
+**What the rules alone didn't cover,** found by reasoning before the first run:
+
+- *A replica that is out gets no entries.* A leader sends before its own fsync. After a power cut the mark could be on that
+  replica alone. It would have the longest log, and so be everyone's floor, yet not be allowed to stand.
+- *So it has to be told that it is out.* It would otherwise pass for current, and the planner would move another seat.
+- *A wiped disk isn't a new host.* A new host must wait until the other seats are in. A wiped survivor that did so would
+  wait for ever, since nobody can be put back in without it. The placement tells them apart: a move is cleared only once
+  its seat has been filled.
+- *A survivor dies while a peer is out.* The operator's command also overrules the mark then.
+
+**After a forced start on an old disk** the abandoned node may hold applied entries that the others have overwritten. Raft
+takes applied entries to match, so it would diverge silently: `forced-loss` showed differing histories at seed 1. The
+forced start skips 1,000 terms, and the mark names where its leader's log ended, so the returning replica can tell. The
+check of lineages at start, built at the same time, usually refuses such a folder first.
+
+**With five replicas** a starting replica can hear three of four peers, so one dead node needs no mark. A mark names one
+slot, and `RestartRule` needs every peer that isn't out; both must be thought through again for two dead nodes.
