@@ -128,6 +128,18 @@ class RestartRuleTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2,4,true", "2,5,false", "1,4,false"})
+    void anAppliedEntryThatALaterLeaderLackedShowsAFork(int leaderTerm, long leaderEnd, boolean forked) {
+        start(5, true);
+        while (log.applied().index() < 5) {
+            log.applyNext();
+        }
+        var mark = new QuorumMark(QuorumMark.Stage.OUT, 0, leaderTerm, at(leaderEnd));
+        assertThat(rule.showsFork(new RestartRule.Report(NONCE, 2, at(9), false, mark)))
+                .isEqualTo(forked);
+    }
+
     private void hear(int slot, QuorumMark.Stage stage, int markedSlot) {
         var mark = new QuorumMark(stage, markedSlot, 1, at(5));
         rule.onReport(slot, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);

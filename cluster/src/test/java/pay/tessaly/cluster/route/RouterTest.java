@@ -72,6 +72,23 @@ class RouterTest {
         assertThat(sent).extracting(Sent::address).containsExactly("a", "b", "a", "b");
     }
 
+    @Test
+    void aShardWithoutALeaderGetsOneProbeAtATimeAndThenEveryCall() {
+        for (int more = 0; more < 99; more++) {
+            router.write(0, out -> out.number(1), answers::add);
+        }
+        loop.pass(1100);
+        assertThat(sent).hasSize(101);
+
+        loop.pass(2000);
+        assertThat(sent).hasSizeLessThan(110);
+
+        sent.subList(0, sent.size() - 1).clear();
+        answer(new Answer.Ok(new byte[1]));
+        loop.pass(1100);
+        assertThat(sent.stream().map(Sent::callId).distinct()).hasSize(100);
+    }
+
     private void answer(Answer answer) {
         Encoder letter = new Encoder().number(sent.getLast().callId);
         answer.write(letter);
@@ -82,8 +99,10 @@ class RouterTest {
     private void onPacket(String address, byte[] packet) {
         Decoder in = new Decoder(packet);
         in.number();
-        Decoder call = Letter.read(in).body();
-        call.count();
-        sent.add(new Sent(address, call.number()));
+        while (in.remaining() > 0) {
+            Decoder call = Letter.read(in).body();
+            call.count();
+            sent.add(new Sent(address, call.number()));
+        }
     }
 }
