@@ -76,11 +76,32 @@ plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(re
 
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
-plant one-report elections replica/RestartRule 'reports.size() < Shard.SLOTS - 1' false
+plant one-report elections replica/RestartRule 'peer == abandoned)' 'true)'
 plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
 plant no-nonce close-calls replica/RestartRule 'report.nonce != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
 plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
+
+# Quorum marks, a rule at a time.
+plant out-without-leaving absences replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
+plant leaving-excuses absences store/QuorumMark 'stage == Stage.OUT && slot == other' 'excludes(other)'
+plant out-acks-count absences raft/Consensus 'if (!owner.counts(from)) {' 'if (false) {' '!owner.counts(to)' false
+plant out-vote-counts absences raft/Consensus ' && owner.counts(voter)' ''
+plant out-stands absences raft/Consensus 'owner.counts(slot) && ' ''
+plant own-disk-excuses absences replica/RestartRule 'report.mark.saysOut(peer)' '(report.mark.saysOut(peer) || log.mark().saysOut(peer))'
+plant in-without-returning absences store/QuorumMark 'new QuorumMark(Stage.RETURNING, slot, term, inherited)' ALL_IN
+plant new-host-unchecked absences replica/RestartRule 'return movingIn' 'return false'
+plant witness-out absences replica/Inheritance '!testament.mark().excludes(witness)' true
+plant old-host-out absences replica/Export '!store.log().mark().excludes(slot)' true
+plant out-never-excuses dead-peer replica/RestartRule 'report.mark.saysOut(peer)' false
+plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
+plant stop-unprepared dead-peer replica/Departure '!released.contains(replica.shard())' false
+
+# Regaining a leader, and ending an overload.
+plant fixed-election-timeout slow-disks raft/Tasks 'task instanceof LeaderElectionTimeoutTask' false
+plant impatient-leader slow-disks raft/Patience 'tookMs > SLOW_ELECTION_MS' false
+plant retry-storm overload route/Circuit 'return open;' 'return false;' 'return (call.type ==' 'return true || (call.type =='
+plant votes-behind-requests overload route/Inbox 'spentMs < SLICE_MS' true
 
 # The fence, a part at a time.
 plant long-lease elections replica/Leadership '< Consensus.LEASE_MS' '< 1000'
