@@ -50,6 +50,13 @@ plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.o
 plant won-before-lost reconcile reconcile/Matching '!awaitsChargeback(fact)' true
 plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount
 
+# Parked holds.
+plant page-left-unfinished holds saga/DeadlineIndex 'if (next < page.size())' 'if (false)'
+plant deadlines-not-loaded holds saga/DeadlineIndex 'unpaged.addAll(in.list(Deadline::read));' 'in.list(Deadline::read);'
+plant ended-hold-woken holds saga/ParkedSagas 'latest.position() == position' true
+plant capture-after-expiry holds shard/CheckoutExpiry 'hasExpired(checkout) && !mustWait.test(id)' false
+plant old-holds-not-parked old-holds shard/CheckoutExpiry 'unparked.addAll(orchestrator.undecidedCheckouts());' ''
+
 # The console.
 plant call-not-driven console gateway/Driver 'calls.add(resolution' 'if (!resolution.isOver()) calls.add(resolution'
 
