@@ -117,6 +117,16 @@ plant no-wait-after-start close-calls raft/Consensus 'loop.nowMs() - startedMs >
 plant tenure-in-hand-over elections replica/Voter 'endLeadership(successor);' ''
 plant stand-within-lease close-calls raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
 
+# Decisions, the time of day and node health.
+plant key-without-lease decisions api/Exchange 'lane.view().settings().isValid(startedMs)' true
+plant revoked-too-soon decisions api/Exchange SettingsLease.EXPIRED_EVERYWHERE_MS 0
+plant no-gossip-walk decisions directory/Membership 'ping(peers.walk(++stepsWalked));' ''
+plant keys-need-directory decisions directory/LeaseRenewal 'if (askedMs.isEmpty() ||' 'if (true ||'
+plant own-clock-believed node-health health/ClusterClock 'offsetMs = agreed;' 'offsetMs = own;'
+plant impaired-node-leads node-health directory/Roster 'last.heartbeat.health().impaired()' false
+plant shared-trouble-impairs node-health health/OutlierDetector 'nowMs - agreedMs >= CONFIRM_MS' true
+plant directory-not-sought new-addresses directory/DirectoryLocator 'found.isEmpty()' true
+
 # Hand-overs under load.
 plant drain-starved busy-drain replica/HandOver 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
 plant return-starved busy-return replica/HandOver 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
