@@ -29,6 +29,7 @@ import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.ScaleSuites;
 import pay.tessaly.simulation.script.CloseCalls;
+import pay.tessaly.simulation.storage.StorageSuites;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -117,7 +118,12 @@ public final class Suites {
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
     public static final List<Listed> ALL = Stream.of(
-                    SMALL.stream(), GatewaySuites.all(), ScaleSuites.all(), ConsensusSuites.all(), HoldSuites.all())
+                    SMALL.stream(),
+                    GatewaySuites.all(),
+                    ScaleSuites.all(),
+                    StorageSuites.all(),
+                    ConsensusSuites.all(),
+                    HoldSuites.all())
             .flatMap(each -> each)
             .toList();
 
