@@ -18,7 +18,17 @@ stand in for a survivor that dies, so it is taken out late and put back at its f
 longer than a restart, and well within the minute after which a restart must be safe.
 
 **Each rule removed,** with `scripts/plant-bugs.sh`. The `absences` suite stages each letter by letter. For the three rules
-about moves it checks that the new host waits, and doesn't play the loss to its end.
+about moves it checks that the new host waits, and doesn't play the loss to its end. Seeds are those of the day's code.
+
+| Removed | Seed | How it showed |
+| --- | --- | --- |
+| `leaving` before `out`; only `out` excuses | 6; 6 | a term had two leaders |
+| Its acknowledgements, or its vote, don't count | 1; 1 | only indirectly: a script about moves didn't go as planned |
+| It doesn't stand | 7 | a term had two leaders |
+| One's own disk excuses nobody | 3 | a saved checkout was gone |
+| `returning` before `in` | 15 | the same. 50 seeds missed it until the script let the return finish before its write, and kept a longer log |
+| A new host waits; the witness is in; the old host is in | 1; 2; 1 | the new host started |
+| `out` excuses; checkpoints keep the mark; a stop waits for it (`dead-peer`) | 10; 46; 23 | no service after the restart |
 
 **What the rules alone didn't cover,** found by reasoning before the first run:
 
