@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.payments;
 
+import pay.tessaly.simulation.admission.AdmissionSuites;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.Suite;
@@ -16,7 +17,7 @@ public final class GatewaySuites {
     private GatewaySuites() {}
 
     public static Stream<Listed> all() {
-        return Stream.of(
+        return Stream.concat(AdmissionSuites.all(), Stream.of(
                 new Listed(
                         new Suite(
                                 "broken-bounds",
@@ -37,6 +38,6 @@ public final class GatewaySuites {
                                         .withKeyTtlMs(DAY_MS)
                                         .withFaultyMs(1),
                                 world -> List.of(new StuckCalls(world))),
-                        2));
+                        2)));
     }
 }
