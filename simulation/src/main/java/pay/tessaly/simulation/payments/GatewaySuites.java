@@ -1,10 +1,10 @@
 package pay.tessaly.simulation.payments;
 
-import pay.tessaly.simulation.admission.AdmissionSuites;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.Suite;
 import pay.tessaly.simulation.Suites.Listed;
+import pay.tessaly.simulation.admission.AdmissionSuites;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
@@ -17,27 +17,29 @@ public final class GatewaySuites {
     private GatewaySuites() {}
 
     public static Stream<Listed> all() {
-        return Stream.concat(AdmissionSuites.all(), Stream.of(
-                new Listed(
-                        new Suite(
-                                "broken-bounds",
-                                time -> Shape.small(time)
-                                        .withKeyTtlMs(DAY_MS)
-                                        .withFaultyMs(time.between(20_000, 70_000)),
-                                world -> List.of(
-                                        new Faults(world),
-                                        new BrokenBounds(world),
-                                        new Fence(world),
-                                        new ReplicasAgree(world))),
-                        24),
-                new Listed(
-                        new Suite(
-                                "stuck-calls",
-                                time -> Shape.small(time)
-                                        .withShards(1, 1)
-                                        .withKeyTtlMs(DAY_MS)
-                                        .withFaultyMs(1),
-                                world -> List.of(new StuckCalls(world))),
-                        2)));
+        return Stream.concat(
+                AdmissionSuites.all(),
+                Stream.of(
+                        new Listed(
+                                new Suite(
+                                        "broken-bounds",
+                                        time -> Shape.small(time)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(time.between(20_000, 70_000)),
+                                        world -> List.of(
+                                                new Faults(world),
+                                                new BrokenBounds(world),
+                                                new Fence(world),
+                                                new ReplicasAgree(world))),
+                                24),
+                        new Listed(
+                                new Suite(
+                                        "stuck-calls",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new StuckCalls(world))),
+                                2)));
     }
 }
