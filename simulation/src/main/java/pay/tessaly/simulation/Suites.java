@@ -19,6 +19,7 @@ import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.fault.RollingUpgrade;
 import pay.tessaly.simulation.fault.StaleLeader;
+import pay.tessaly.simulation.finance.ClosedPeriods;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
@@ -86,6 +87,19 @@ public final class Suites {
                             FeatureLevel.V0_2),
                     60),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
+            new Listed(
+                    new Suite(
+                            "upgrade-books",
+                            Suites::reconcileShape,
+                            world -> reconcile(world, new RollingUpgrade(world)),
+                            FeatureLevel.V0_2),
+                    10),
+            new Listed(
+                    new Suite(
+                            "closed-periods",
+                            Shape::small,
+                            world -> standard(world, new ClosedPeriods(world, List.of("s1", "s2")))),
+                    20),
             new Listed(
                     new Suite(
                             "finance",
@@ -166,9 +180,12 @@ public final class Suites {
     }
 
     /** Planted breaks make the journal differ from the true record on purpose, so this has traffic and checks of its own. */
-    private static List<Scenario> reconcile(World world) {
+    private static List<Scenario> reconcile(World world, Scenario... more) {
         Scenario subscribers = new Subscribers(world);
-        return List.of(new Faults(world), new Discrepancies(world), subscribers, new ReplicasAgree(world));
+        return Stream.concat(
+                        Stream.of(new Faults(world), new Discrepancies(world), subscribers, new ReplicasAgree(world)),
+                        Stream.of(more))
+                .toList();
     }
 
     /** Long enough for breaks to be proved, and for some rows to be saved whole, while nodes still fail. */
