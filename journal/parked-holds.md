@@ -41,3 +41,13 @@ capture that arrives in between expires its hold first.
 
 **Checks.** The simulation's `holds` and `old-holds` suites switch the nodes off for a week, and let the holds end under faults.
 [The docs](../docs/holds.md#measured) have the runs on real processes.
+
+**What missed.** The aim was a sale within 10% of its usual CPU beside the holds, and the one paired run gave 12%, nearly all of it on the
+lanes. No code on a checkout's path depends on the number of holds but the look-up of its id, so we suspect [the larger index](index-memory.md),
+which as many final checkouts would cause too. It wasn't profiled. An unpaired comparison, minutes apart, gave 0.89 against 1.71 cores
+and means nothing: a starved node commits in larger batches and uses less.
+
+An earlier `expiry` run, of 766,000 holds, shared its cores with the other drill. It voided them all, but accepted only 98.5% in one window, with the
+generator itself 5 s behind.
+
+The planted bug `capture-after-expiry` at first went unseen, because a thousand holds were voided before any capture came. The scenario now holds voids up for a few seconds.
