@@ -14,10 +14,13 @@
     <module>money</module>
     <module>cluster</module>
     <module>http</module>
-    <module>server</module>
-    <module>gateway</module>
-    <module>load</module>
-    <module>simulation</module>
+    <module>engine</module>
+    <module>backoffice</module>
+    <module>api</module>
+    <module>node</module>
+    <module>testing/gateway-simulator</module>
+    <module>testing/load</module>
+    <module>testing/simulation</module>
     <module>client</module>
     <module>cli</module>
   </modules>
@@ -78,12 +81,27 @@
       </dependency>
       <dependency>
         <groupId>pay.tessaly</groupId>
-        <artifactId>tessaly-server</artifactId>
+        <artifactId>tessaly-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>pay.tessaly</groupId>
-        <artifactId>tessaly-gateway</artifactId>
+        <artifactId>tessaly-backoffice</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-gateway-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

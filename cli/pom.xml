@@ -15,11 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>pay.tessaly</groupId>
-      <artifactId>tessaly-server</artifactId>
+      <artifactId>tessaly-node</artifactId>
     </dependency>
     <dependency>
       <groupId>pay.tessaly</groupId>
-      <artifactId>tessaly-gateway</artifactId>
+      <artifactId>tessaly-gateway-simulator</artifactId>
     </dependency>
     <dependency>
       <groupId>pay.tessaly</groupId>

@@ -6,7 +6,7 @@ builds=$root/target/builds
 
 # Names, sizes and times, so that a deleted file or a switch to an older branch counts as a change too.
 source_fingerprint() {
-  (cd "$root" && find pom.xml ./*/pom.xml ./*/src/main -type f -printf '%p %s %T@\n' | LC_ALL=C sort | cksum)
+  (cd "$root" && find pom.xml ./{,testing/}*/pom.xml ./{,testing/}*/src/main -type f -printf '%p %s %T@\n' | LC_ALL=C sort | cksum)
 }
 
 is_fresh() {

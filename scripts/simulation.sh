@@ -3,8 +3,8 @@
 cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.." || exit
 source scripts/jdk.sh
 need_maven
-mvn -B -q -T 1C -Dquick -pl simulation -am package </dev/null >&2
-classpath=simulation/target/quick/classes:$(<simulation/target/quick/classpath)
+mvn -B -q -T 1C -Dquick -pl testing/simulation -am package </dev/null >&2
+classpath=testing/simulation/target/quick/classes:$(<testing/simulation/target/quick/classpath)
 
 simulate() {
   "$JAVA_HOME/bin/java" -ea:io.microraft... -XX:+UseParallelGC -Xmn1g -Xmx8g -XX:+ExitOnOutOfMemoryError \

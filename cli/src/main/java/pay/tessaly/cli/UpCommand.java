@@ -10,13 +10,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
 import pay.tessaly.cli.local.UpState;
 import pay.tessaly.cli.sandbox.Sandbox;
 import pay.tessaly.cli.sandbox.SandboxServer;
-import pay.tessaly.server.console.SandboxRoutes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

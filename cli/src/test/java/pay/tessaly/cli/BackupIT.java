@@ -28,10 +28,10 @@ import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
-import pay.tessaly.gateway.GatewayControl;
-import pay.tessaly.gateway.OperationStatus;
-import pay.tessaly.gateway.OperationType;
-import pay.tessaly.server.gateway.WebhookSecret;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.gatewaysimulator.GatewayControl;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import tools.jackson.databind.JsonNode;
 
 /** An operator's whole way from a backup under load to a recovered cluster. The simulation does the same under faults. */

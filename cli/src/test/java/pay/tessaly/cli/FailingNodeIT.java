@@ -33,7 +33,7 @@ class FailingNodeIT {
             .mapToObj("{\"seller\": \"s%d\", \"amount\": 100}"::formatted)
             .toList());
 
-    /** Each of the node's two lanes may have been frozen between its lease check and its socket. */
+    /** Each of the node's two reactors may have been frozen between its lease check and its socket. */
     private static final int MAX_CALLS_AFTER_WAKING = 2;
 
     private static final long LAST_ANSWER_MS = 1000;

@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -26,9 +27,11 @@ class ModuleBoundariesTest {
     private static final String BASE = "pay.tessaly.base..";
     private static final String MONEY = "pay.tessaly.money..";
     private static final String CLUSTER = "pay.tessaly.cluster..";
-    private static final String SERVER = "pay.tessaly.server..";
+    private static final String ENGINE = "pay.tessaly.engine..";
+    private static final String[] NODE = {ENGINE, "pay.tessaly.backoffice..", "pay.tessaly.api..", "pay.tessaly.node.."
+    };
     private static final String HTTP = "pay.tessaly.http..";
-    private static final String GATEWAY = "pay.tessaly.gateway..";
+    private static final String GATEWAY = "pay.tessaly.gatewaysimulator..";
     private static final String LOAD = "pay.tessaly.load..";
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
@@ -81,18 +84,26 @@ class ModuleBoundariesTest {
 
     @Test
     void clusterKnowsNothingOfPayments() {
-        forbid(new String[] {CLUSTER, HTTP}, MONEY, SERVER, GATEWAY, LOAD);
+        forbid(new String[] {CLUSTER, HTTP}, MONEY, GATEWAY, LOAD);
+        forbid(new String[] {CLUSTER, HTTP}, NODE);
     }
 
     @Test
     void checkersShareNoLogicWithWhatTheyCheck() {
-        forbid(new String[] {GATEWAY, LOAD}, BASE, MONEY, CLUSTER, SERVER);
-        forbid(new String[] {SERVER}, GATEWAY, LOAD);
+        forbid(new String[] {GATEWAY, LOAD}, BASE, MONEY, CLUSTER);
+        forbid(new String[] {GATEWAY, LOAD}, NODE);
+        forbid(NODE, GATEWAY, LOAD);
     }
 
     @Test
     void clientNeedsNoneOfTheProduct() {
-        forbid(new String[] {"pay.tessaly.client.."}, BASE, MONEY, CLUSTER, HTTP, SERVER, GATEWAY, LOAD);
+        forbid(new String[] {"pay.tessaly.client.."}, BASE, MONEY, CLUSTER, HTTP, GATEWAY, LOAD);
+        forbid(new String[] {"pay.tessaly.client.."}, NODE);
+    }
+
+    @Test
+    void packagesFormNoCycles() {
+        slices().matching("pay.tessaly.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
     @Test

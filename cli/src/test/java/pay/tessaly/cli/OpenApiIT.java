@@ -26,9 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.api.openapi.OpenApi;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
-import pay.tessaly.server.openapi.OpenApi;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -35,7 +35,7 @@ import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
-import pay.tessaly.server.gateway.WebhookSecret;
+import pay.tessaly.engine.secret.WebhookSecret;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Keys, secrets, pausing, metrics, logs and TLS, on one cluster of real processes that uses TLS throughout. */

@@ -16,9 +16,11 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.directory.Membership;
+import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -31,19 +33,18 @@ import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
 import pay.tessaly.cluster.route.Inbox;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.route.Mail;
 import pay.tessaly.cluster.route.Malformed;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Service;
-import pay.tessaly.cluster.service.VersionedService;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.statemachine.VersionedStateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.cluster.store.Storage;
-import pay.tessaly.cluster.survey.Survey;
 
-/** One member of a cluster. It spreads its replicas over its lanes, and gets each letter to the lane that it is for. */
+/** One member of a cluster. It spreads its replicas over its reactors, and gets each message to the reactor that it is for. */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int MAX_IMPORTS = 3;
@@ -53,7 +54,7 @@ public final class Node {
     private final Member self;
     private final Network network;
     private final View view = new View();
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Reactor> reactors = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
@@ -62,47 +63,51 @@ public final class Node {
     private final Membership membership;
     private final ClusterClock clock;
     private final Readiness readiness;
-    private final Survey survey;
+    private final ScatterGather scatterGather;
     private final Replicas.Shared shared;
     private final Set<String> turnedAway = ConcurrentHashMap.newKeySet();
 
-    /** A shard keeps its lane for as long as the node runs. */
-    private final Map<Integer, Integer> laneOfShard = new ConcurrentHashMap<>();
+    /** A shard keeps its reactor for as long as the node runs. */
+    private final Map<Integer, Integer> reactorOfShard = new ConcurrentHashMap<>();
 
-    private Consumer<Letter> letterObserver = _ -> {};
+    private Consumer<Message> messageObserver = _ -> {};
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
-    public Node(NodeConfig config, Host host, Service.Factory services) {
+    public Node(NodeConfig config, Host host, StateMachine.Factory stateMachines) {
         self = config.self();
         network = host.network();
         clock = new ClusterClock(host.loops().getFirst(), view.health());
         for (Loop loop : host.loops().stream().map(clock::on).toList()) {
-            int index = lanes.size();
-            Mail mail = new Mail(loop, view, (address, packet) -> send(index, address, packet));
-            Lane lane = new Lane(index, loop, mail, new Router(index, loop, mail, view), view);
-            lanes.add(lane);
-            inboxes.add(new Inbox(loop, lane.router(), (from, letter) -> deliver(lane, from, letter)));
+            int index = reactors.size();
+            MessageBatcher messageBatcher =
+                    new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
+            Reactor reactor =
+                    new Reactor(index, loop, messageBatcher, new Router(index, loop, messageBatcher, view), view);
+            reactors.add(reactor);
+            inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
         }
-        membership = new Membership(lanes.getFirst(), config, host, clock, departure::hasBegun, this::place);
+        membership = new Membership(reactors.getFirst(), config, host, clock, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
-        survey = new Survey(lanes.getFirst(), self.name());
+        scatterGather = new ScatterGather(reactors.getFirst(), self.name());
         storage = new Storage(host, config.logSegmentBytes(), self.name(), view);
-        Loop first = lanes.getFirst().loop();
-        Mail unchecked = new Mail(first, view, (address, packet) -> network.send(0, address, packet));
-        lineage = new LineageCheck(first, unchecked, view, config, storage);
-        Service.Factory all = (lane, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
-                ? new Directory(lane, placement -> lanes.getFirst().loop().execute(() -> membership.offer(placement)))
-                : new VersionedService(
-                        services.create(lane, shard, archive),
+        Loop first = reactors.getFirst().loop();
+        MessageBatcher unchecked =
+                new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));
+        lineage = new LineageCheck(first, unchecked, view, self, config.seeds(), storage);
+        StateMachine.Factory all = (reactor, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
+                ? new Directory(
+                        reactor, placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
+                : new VersionedStateMachine(
+                        stateMachines.create(reactor, shard, archive),
                         () -> view.placement().featureLevel());
         shared = new Replicas.Shared(
                 self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure);
-        lanes.forEach(lane -> replicas.add(new Replicas(lane, shared)));
+        reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }
 
     public void start() {
-        lanes.forEach(lane -> lane.loop().execute(replicas.get(lane.index())::start));
-        Loop first = lanes.getFirst().loop();
+        reactors.forEach(reactor -> reactor.loop().execute(replicas.get(reactor.index())::start));
+        Loop first = reactors.getFirst().loop();
         first.execute(lineage::start);
         first.execute(membership::start);
         first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
@@ -120,53 +125,55 @@ public final class Node {
         lineage.onPlacement();
         Set<Integer> onDisk = storage.unopened();
         for (Shard shard : view.placement().shards()) {
-            if (!laneOfShard.containsKey(shard.id()) && (shard.involves(self.name()) || onDisk.contains(shard.id()))) {
-                laneOfShard.put(shard.id(), isAsFounded(shard) ? agreedLane(shard) : emptiestLane(shard));
+            if (!reactorOfShard.containsKey(shard.id())
+                    && (shard.involves(self.name()) || onDisk.contains(shard.id()))) {
+                reactorOfShard.put(shard.id(), isAsFounded(shard) ? agreedReactor(shard) : emptiestReactor(shard));
             }
         }
-        laneOfShard.forEach((shard, lane) ->
-                lanes.get(lane).loop().execute(() -> replicas.get(lane).place(shard)));
+        reactorOfShard.forEach((shard, reactor) ->
+                reactors.get(reactor).loop().execute(() -> replicas.get(reactor).place(shard)));
     }
 
     private static boolean isAsFounded(Shard shard) {
-        return shard.move() == null && shard.seats().stream().allMatch(seat -> seat.epoch() == 1);
+        return shard.move() == null && shard.assignments().stream().allMatch(assignment -> assignment.epoch() == 1);
     }
 
-    /** Deals out the shards of each preferred leader in turn. Like nodes agree on it, so their letters change no lanes. */
-    private int agreedLane(Shard shard) {
-        String leader = shard.seats().get(shard.preferred()).node();
+    /** Deals out the shards of each preferred leader in turn. Like nodes agree on it, so their messages change no reactors. */
+    private int agreedReactor(Shard shard) {
+        String leader = shard.assignments().get(shard.preferred()).node();
         long before = view.placement().shards().subList(0, shard.id()).stream()
                 .filter(other -> other.id() != Shard.DIRECTORY_ID
-                        && other.seats().get(other.preferred()).node().equals(leader))
+                        && other.assignments().get(other.preferred()).node().equals(leader))
                 .count();
-        return Math.floorMod(before + leader.hashCode(), lanes.size());
+        return Math.floorMod(before + leader.hashCode(), reactors.size());
     }
 
     /** Leaders cost far more than followers, so those of each kind are spread first. */
-    private int emptiestLane(Shard shard) {
-        long[] cost = new long[lanes.size()];
-        laneOfShard.forEach((id, lane) -> {
+    private int emptiestReactor(Shard shard) {
+        long[] cost = new long[reactors.size()];
+        reactorOfShard.forEach((id, reactor) -> {
             Shard other = view.placement().shard(id);
             if (other.involves(self.name()) && id != Shard.DIRECTORY_ID) {
                 boolean sameKind = other.kind().equals(shard.kind());
-                cost[lane] += 1 + (sameKind ? 1L << 16 : 0) + (sameKind && rank(other) == rank(shard) ? 1L << 32 : 0);
+                cost[reactor] +=
+                        1 + (sameKind ? 1L << 16 : 0) + (sameKind && rank(other) == rank(shard) ? 1L << 32 : 0);
             }
         });
         return IntStream.range(0, cost.length)
                 .boxed()
-                .min(Comparator.comparingLong(lane -> cost[lane]))
+                .min(Comparator.comparingLong(reactor -> cost[reactor]))
                 .orElseThrow();
     }
 
     private int rank(Shard shard) {
-        return shard.succession().indexOf(shard.slotOf(self.name()));
+        return shard.succession().indexOf(shard.replicaIdOf(self.name()));
     }
 
-    private void send(int lane, String address, byte[] packet) {
+    private void send(int reactor, String address, byte[] packet) {
         if (address.equals(self.address())) {
             receive(address, packet);
         } else if (lineage.allows(address)) {
-            network.send(lane, address, packet);
+            network.send(reactor, address, packet);
         }
     }
 
@@ -190,50 +197,50 @@ public final class Node {
             return;
         }
         boolean bothPlaced = theirs != View.NO_CLUSTER && view.hasPlacement();
-        List<List<Letter>> byLane =
-                lanes.stream().<List<Letter>>map(_ -> new ArrayList<>()).toList();
+        List<List<Message>> byReactor =
+                reactors.stream().<List<Message>>map(_ -> new ArrayList<>()).toList();
         while (in.remaining() > 0) {
-            Letter letter = Letter.read(in);
-            if (letter.type() == Letter.Type.LINEAGE
-                    || ((bothPlaced || letter.type() == Letter.Type.GOSSIP) && lineage.allows(from))) {
-                byLane.get(laneOf(letter)).add(letter);
+            Message message = Message.read(in);
+            if (message.type() == Message.Type.LINEAGE
+                    || ((bothPlaced || message.type() == Message.Type.GOSSIP) && lineage.allows(from))) {
+                byReactor.get(reactorOf(message)).add(message);
             }
         }
-        for (Lane lane : lanes) {
-            List<Letter> letters = byLane.get(lane.index());
-            if (!letters.isEmpty()) {
-                Inbox inbox = inboxes.get(lane.index());
-                lane.loop().execute(() -> inbox.accept(from, letters));
+        for (Reactor reactor : reactors) {
+            List<Message> messages = byReactor.get(reactor.index());
+            if (!messages.isEmpty()) {
+                Inbox inbox = inboxes.get(reactor.index());
+                reactor.loop().execute(() -> inbox.accept(from, messages));
             }
         }
     }
 
-    private int laneOf(Letter letter) {
-        return switch (letter.type()) {
-            case GOSSIP, SURVEY, LINEAGE -> 0;
-            case ANSWER -> letter.target() % lanes.size();
-            case WRITE, READ, FETCH, PEER -> laneOfShard.getOrDefault(letter.target(), 0);
+    private int reactorOf(Message message) {
+        return switch (message.type()) {
+            case GOSSIP, SCATTER_GATHER, LINEAGE -> 0;
+            case ANSWER -> message.target() % reactors.size();
+            case WRITE, READ, FETCH, PEER -> reactorOfShard.getOrDefault(message.target(), 0);
         };
     }
 
-    /** The observer sees each letter on its lane, just before it is delivered. It must be set before {@link #start}. */
-    public void observeLetters(Consumer<Letter> observer) {
-        letterObserver = observer;
+    /** The observer sees each message on its reactor, just before it is delivered. It must be set before {@link #start}. */
+    public void observeMessages(Consumer<Message> observer) {
+        messageObserver = observer;
     }
 
-    private void deliver(Lane lane, String from, Letter letter) {
-        letterObserver.accept(letter);
-        if (letter.type() == Letter.Type.PEER && !clock.isChecked()) {
+    private void deliver(Reactor reactor, String from, Message message) {
+        messageObserver.accept(message);
+        if (message.type() == Message.Type.PEER && !clock.isChecked()) {
             // Taking no part in consensus keeps it from leading. The sender, at least, is there to tell the time.
-            lanes.getFirst().loop().execute(() -> membership.ping(from));
+            reactors.getFirst().loop().execute(() -> membership.ping(from));
             return;
         }
-        switch (letter.type()) {
-            case GOSSIP -> membership.receive(from, letter.body());
-            case LINEAGE -> lineage.receive(from, letter.body());
-            case SURVEY -> survey.receive(from, letter.body());
-            case ANSWER -> lane.router().onAnswer(from, letter.body());
-            case WRITE, READ, FETCH, PEER -> replicas.get(lane.index()).deliver(from, letter);
+        switch (message.type()) {
+            case GOSSIP -> membership.receive(from, message.body());
+            case LINEAGE -> lineage.receive(from, message.body());
+            case SCATTER_GATHER -> scatterGather.receive(from, message.body());
+            case ANSWER -> reactor.router().onAnswer(from, message.body());
+            case WRITE, READ, FETCH, PEER -> replicas.get(reactor.index()).deliver(from, message);
         }
     }
 
@@ -271,9 +278,9 @@ public final class Node {
         return departure.takeHeldBack();
     }
 
-    /** Null if this node has no loaded replica of the shard. The replica's lane must not run meanwhile. */
+    /** Null if this node has no loaded replica of the shard. The replica's reactor must not run meanwhile. */
     public @Nullable Inspection inspect(int shard) {
-        return replicas.get(laneOfShard.getOrDefault(shard, 0)).inspect(shard);
+        return replicas.get(reactorOfShard.getOrDefault(shard, 0)).inspect(shard);
     }
 
     public Member self() {
@@ -288,15 +295,15 @@ public final class Node {
         return shared.lossConsent().forcedStart();
     }
 
-    public Survey survey() {
-        return survey;
+    public ScatterGather scatterGather() {
+        return scatterGather;
     }
 
     public View view() {
         return view;
     }
 
-    public List<Lane> lanes() {
-        return Collections.unmodifiableList(lanes);
+    public List<Reactor> reactors() {
+        return Collections.unmodifiableList(reactors);
     }
 }

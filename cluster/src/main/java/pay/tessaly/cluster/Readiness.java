@@ -37,7 +37,7 @@ final class Readiness {
             return "this node has joined no cluster yet; a new one needs init";
         }
         Placement placement = view.placement();
-        String why = whyNotInService(placement);
+        String why = whyNotInStateMachine(placement);
         if (why.isEmpty() && !caughtUp) {
             why = whyNotCaughtUp(placement);
         }
@@ -48,7 +48,7 @@ final class Readiness {
         return why.isEmpty() ? view.health().whyNotReady() : why;
     }
 
-    private String whyNotInService(Placement placement) {
+    private String whyNotInStateMachine(Placement placement) {
         if (!placement.isFounded()) {
             return "the cluster is being founded";
         }
@@ -69,13 +69,15 @@ final class Readiness {
 
     private String whyNotCaughtUp(Placement placement) {
         boolean anyLed = placement.shards().stream()
-                .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID && view.liveLeader(shard.id()) != Shard.NO_SLOT);
+                .anyMatch(shard ->
+                        shard.id() != Shard.DIRECTORY_ID && view.liveLeader(shard.id()) != Shard.NO_REPLICA_ID);
         electionsEndMs = anyLed ? Math.min(electionsEndMs, loop.nowMs() + ELECTIONS_MS) : Long.MAX_VALUE;
         for (Shard shard : placement.shards()) {
             ReplicaStatus status = view.replicas().get(shard.id());
             ReplicaStatus.State state = status == null ? ReplicaStatus.State.LOADING : status.state();
-            boolean isBehind = shard.slotOf(self.name()) != Shard.NO_SLOT && state != ReplicaStatus.State.CURRENT;
-            boolean isLed = view.liveLeader(shard.id()) != Shard.NO_SLOT;
+            boolean isBehind =
+                    shard.replicaIdOf(self.name()) != Shard.NO_REPLICA_ID && state != ReplicaStatus.State.CURRENT;
+            boolean isLed = view.liveLeader(shard.id()) != Shard.NO_REPLICA_ID;
             boolean isDown = !isLed && !view.isReportedLed(shard.id()) && loop.nowMs() >= electionsEndMs;
             if (shard.id() == Shard.DIRECTORY_ID || (isDown && !(isBehind && state == ReplicaStatus.State.LOADING))) {
                 continue;

@@ -20,7 +20,7 @@ import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.cluster.store.ShardFiles;
-import pay.tessaly.server.backup.Manifest;
+import pay.tessaly.engine.backup.Manifest;
 
 /** Copies a running cluster into a folder. The folder is a backup only once it has its manifest, which comes last. */
 public final class Backup {
@@ -119,10 +119,10 @@ public final class Backup {
 
     /** Stays with one replica until it fails. */
     private ShardFiles.Source history(int shard) {
-        int[] slot = {shard % Shard.SLOTS};
+        int[] replicaId = {shard % Shard.REPLICAS};
         return from -> retry(tries -> {
-            slot[0] = (slot[0] + Math.min(tries, 1)) % Shard.SLOTS;
-            return fetch("GET", "/v1/backup/" + shard + "/history?from=" + from + "&slot=" + slot[0]);
+            replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % Shard.REPLICAS;
+            return fetch("GET", "/v1/backup/" + shard + "/history?from=" + from + "&slot=" + replicaId[0]);
         });
     }
 

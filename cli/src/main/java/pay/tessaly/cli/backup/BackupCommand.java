@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.remote.NodeAccess;
-import pay.tessaly.server.backup.Manifest;
+import pay.tessaly.engine.backup.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Folders;
@@ -19,10 +20,9 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.cluster.store.Snapshot;
-import pay.tessaly.server.api.Valid;
-import pay.tessaly.server.backup.Manifest;
-import pay.tessaly.server.backup.RestoredSettings;
-import pay.tessaly.server.shard.Kinds;
+import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.engine.shard.ShardKinds;
 
 /** Makes the data folders of a new cluster from a backup. It needs no running node. */
 public final class Restore {
@@ -90,10 +90,10 @@ public final class Restore {
 
     /** The node reports its real zone, roles and cores when it starts, and the directory then moves shards to suit. */
     private static Member member(String name, String address) {
-        if (!Valid.isId(name)) {
+        if (!Ids.isValid(name)) {
             throw new CommandFailure("a node's name is 1 to 64 characters of A-Za-z0-9_.-, not " + name);
         }
         PeerNetwork.parse(address);
-        return new Member(name, address, "", Kinds.ALL, 1, Member.State.ACTIVE);
+        return new Member(name, address, "", ShardKinds.ALL, 1, Member.State.ACTIVE);
     }
 }

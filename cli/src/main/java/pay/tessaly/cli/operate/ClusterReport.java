@@ -108,7 +108,7 @@ public record ClusterReport(JsonNode json) {
                         shard.path("id").asString(),
                         shard.path("kind").asString(),
                         IntStream.range(0, nodes.size())
-                                .mapToObj(slot -> nodes.get(slot) + " " + states.get(slot))
+                                .mapToObj(replicaId -> nodes.get(replicaId) + " " + states.get(replicaId))
                                 .collect(Collectors.joining(", ")),
                         shard.has("leader") ? "" : "; no leader",
                         move.isObject()

@@ -82,7 +82,7 @@ record Outage(ClusterReport report) {
         List<String> nodes = texts(shard.path("replicas"));
         List<String> states = texts(shard.path("replica_states"));
         return IntStream.range(0, nodes.size())
-                .filter(slot -> states.get(slot).equals(state))
+                .filter(replicaId -> states.get(replicaId).equals(state))
                 .mapToObj(nodes::get)
                 .sorted()
                 .toList();

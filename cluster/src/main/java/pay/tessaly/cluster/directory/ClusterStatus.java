@@ -16,16 +16,16 @@ import pay.tessaly.cluster.placement.Shard;
 public record ClusterStatus(
         Placement placement, Map<String, List<ReplicaStatus>> alive, Map<String, HealthReport> health)
         implements Encodable {
-    /** For each shard, the slot of its live leader or {@link Shard#NO_SLOT}. A node that has just died is outbid by the later word of its successor. */
+    /** For each shard, the replica of its live leader or {@link Shard#NO_REPLICA_ID}. A node that has just died is outbid by the later word of its successor. */
     public int[] leaders() {
-        int[] slots = new int[placement.shards().size()];
-        Arrays.fill(slots, Shard.NO_SLOT);
+        int[] replicaIds = new int[placement.shards().size()];
+        Arrays.fill(replicaIds, Shard.NO_REPLICA_ID);
         alive.forEach((node, replicas) -> replicas.stream()
                 .filter(replica ->
-                        replica.leading() && placement.shard(replica.shard()).slotOf(node) != Shard.NO_SLOT)
-                .forEach(replica -> slots[replica.shard()] =
-                        placement.shard(replica.shard()).slotOf(node)));
-        return slots;
+                        replica.leading() && placement.shard(replica.shard()).replicaIdOf(node) != Shard.NO_REPLICA_ID)
+                .forEach(replica -> replicaIds[replica.shard()] =
+                        placement.shard(replica.shard()).replicaIdOf(node)));
+        return replicaIds;
     }
 
     @Override

@@ -12,23 +12,23 @@ import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Leader;
-import pay.tessaly.cluster.service.Service;
-import pay.tessaly.cluster.service.Tenure;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 
 /** The directory's state machine. Its state is the placement. */
-public final class Directory implements Service {
+public final class Directory implements StateMachine {
     /** Far more than are made in the time for which a copy can be held up. */
     private static final int REMEMBERED_CHANGES = 4096;
 
     private final LinkedHashSet<Long> recentChanges = new LinkedHashSet<>();
-    private final Lane lane;
+    private final Reactor reactor;
     private final Consumer<Placement> onChange;
     private @Nullable Placement committed;
 
-    public Directory(Lane lane, Consumer<Placement> onChange) {
-        this.lane = lane;
+    public Directory(Reactor reactor, Consumer<Placement> onChange) {
+        this.reactor = reactor;
         this.onChange = onChange;
     }
 
@@ -83,7 +83,7 @@ public final class Directory implements Service {
                 .toList();
         for (String kind : now.kinds()) {
             if (node.mayHost(kind)
-                    && members.stream().filter(member -> member.mayHost(kind)).count() < Shard.SLOTS) {
+                    && members.stream().filter(member -> member.mayHost(kind)).count() < Shard.REPLICAS) {
                 return "fewer than three nodes would be left for the " + kind + " shards; add a node first";
             }
         }
@@ -98,7 +98,7 @@ public final class Directory implements Service {
 
     /** Until its first command, that is the placement that the cluster was founded with. */
     Placement placement() {
-        return committed == null ? lane.view().placement() : committed;
+        return committed == null ? reactor.view().placement() : committed;
     }
 
     @Override
@@ -122,7 +122,7 @@ public final class Directory implements Service {
     }
 
     @Override
-    public Tenure lead(Leader leader) {
-        return new Supervisor(lane.loop(), this, leader);
+    public LeaderRole lead(Leader leader) {
+        return new Supervisor(reactor.loop(), this, leader);
     }
 }

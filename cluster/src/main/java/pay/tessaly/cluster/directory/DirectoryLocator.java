@@ -50,7 +50,7 @@ final class DirectoryLocator {
             return false;
         }
         // At the pace of heartbeats, so that the directory's nodes hear no more in a larger cluster.
-        nextSearchMs = nowMs + Pulse.periodMs(listed);
+        nextSearchMs = nowMs + Heartbeats.periodMs(listed);
         long silentMs = Roster.silentMs(listed);
         Map<String, String> before = granted();
         note(listed, self.name(), self.address());
@@ -73,8 +73,8 @@ final class DirectoryLocator {
         rumoured.clear();
         asked.addAll(seeds);
         asked.addAll(claimedAddresses());
-        for (int slot = 0; slot < Shard.SLOTS; slot++) {
-            asked.add(listed.address(Shard.DIRECTORY_ID, slot));
+        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+            asked.add(listed.address(Shard.DIRECTORY_ID, replicaId));
         }
         asked.remove(self.address());
         asked.forEach(address -> send.accept(address, new Gossip.Whereabouts(self.name(), List.of(), true)));
@@ -100,9 +100,9 @@ final class DirectoryLocator {
     }
 
     private static boolean isMisplaced(Placement listed, String node, String address) {
-        int slot = listed.shard(Shard.DIRECTORY_ID).slotOf(node);
-        return slot != Shard.NO_SLOT
-                && !listed.address(Shard.DIRECTORY_ID, slot).equals(address);
+        int replicaId = listed.shard(Shard.DIRECTORY_ID).replicaIdOf(node);
+        return replicaId != Shard.NO_REPLICA_ID
+                && !listed.address(Shard.DIRECTORY_ID, replicaId).equals(address);
     }
 
     private List<String> claimedAddresses() {

@@ -32,7 +32,7 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
             return members.size() + " of " + nodes + " nodes have joined";
         }
         return kinds.stream()
-                .filter(kind -> hosts(members, kind.name).size() < Shard.SLOTS)
+                .filter(kind -> hosts(members, kind.name).size() < Shard.REPLICAS)
                 .map(kind -> "fewer than three nodes have the role " + kind.name)
                 .findFirst()
                 .orElse("");
@@ -43,9 +43,9 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
         layout.add(Shard.DIRECTORY_KIND, 1);
         for (Kind kind : kinds) {
             List<Member> hosts = hosts(members, kind.name);
-            int lanes = hosts.stream().mapToInt(Member::cores).sum();
-            // A whole number of leaders for each lane, or the lanes with one more would set the pace.
-            int suited = Math.max(Math.max(lanes, 2 * hosts.size()), MIN_SHARDS) / lanes * lanes;
+            int reactors = hosts.stream().mapToInt(Member::cores).sum();
+            // A whole number of leaders for each reactor, or the reactors with one more would set the pace.
+            int suited = Math.max(Math.max(reactors, 2 * hosts.size()), MIN_SHARDS) / reactors * reactors;
             layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen));
         }
         return new Placement(clusterId, 1, false, members, layout.shards(), Map.of());

@@ -11,15 +11,16 @@ import pay.tessaly.base.MalformedException;
 sealed interface HeartbeatAnswer extends Encodable {
     record NoNews() implements HeartbeatAnswer {}
 
-    /** Each shard's leading slot, or {@link Shard#NO_SLOT}. It is sent only to nodes that have another digest. */
-    record Leading(long digest, List<Integer> slots) implements HeartbeatAnswer {
-        static Leading of(int[] slots) {
+    /** Each shard's leading replica, or {@link Shard#NO_REPLICA_ID}. It is sent only to nodes that have another digest. */
+    record Leading(long digest, List<Integer> replicaIds) implements HeartbeatAnswer {
+        static Leading of(int[] replicaIds) {
             long digest = 1;
-            for (int slot : slots) {
-                digest = (digest + slot) * 0x9E3779B97F4A7C15L + 1;
+            for (int replicaId : replicaIds) {
+                digest = (digest + replicaId) * 0x9E3779B97F4A7C15L + 1;
                 digest ^= digest >>> 29;
             }
-            return new Leading(digest >>> 1 | 1, Arrays.stream(slots).boxed().toList());
+            return new Leading(
+                    digest >>> 1 | 1, Arrays.stream(replicaIds).boxed().toList());
         }
     }
 
@@ -29,8 +30,8 @@ sealed interface HeartbeatAnswer extends Encodable {
     default void write(Encoder out) {
         switch (this) {
             case NoNews() -> out.number(0);
-            case Leading(long digest, List<Integer> slots) ->
-                out.number(1).number(digest).list(slots, (slot, to) -> to.number(slot + 1));
+            case Leading(long digest, List<Integer> replicaIds) ->
+                out.number(1).number(digest).list(replicaIds, (replicaId, to) -> to.number(replicaId + 1));
             case NameTaken() -> out.number(2);
         }
     }

@@ -11,24 +11,24 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.NodeConfig;
+import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.ClusterLevel;
+import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.placement.Terms;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Format;
 
 /**
  * Keeps one node's placement up to date, and tells the directory that the node is alive. Placements spread between a
  * few {@link GossipPeers} of each node, so neither the directory nor an idle node does more in a larger cluster. It
- * runs on lane 0.
+ * runs on reactor 0.
  */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -36,17 +36,17 @@ public final class Membership {
     private static final long TICK_MS = 500;
     private static final int TICKS_PER_SEED_GREETING = 10;
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final Member self;
     private final List<String> seeds;
-    private final Terms terms;
+    private final ClusterSettings clusterSettings;
     private final FeatureLevel newestLevel;
     private final Disk disk;
     private final Executor worker;
     private final Runnable onChange;
     private final Lobby lobby;
-    private final Pulse pulse;
-    private final Editions editions = new Editions();
+    private final Heartbeats heartbeats;
+    private final PlacementHistory placementHistory = new PlacementHistory();
     private final ClusterClock clock;
     private final PeerMonitor monitor;
     private final LeaseRenewal renewal;
@@ -60,21 +60,26 @@ public final class Membership {
     private long askedForVersion;
 
     public Membership(
-            Lane lane, NodeConfig config, Host host, ClusterClock clock, BooleanSupplier leaving, Runnable onChange) {
-        this.lane = lane;
+            Reactor reactor,
+            NodeConfig config,
+            Host host,
+            ClusterClock clock,
+            BooleanSupplier leaving,
+            Runnable onChange) {
+        this.reactor = reactor;
         self = config.self();
         seeds = config.seeds();
-        terms = config.terms();
+        clusterSettings = config.clusterSettings();
         newestLevel = config.newestLevel();
         this.disk = host.disk();
         this.worker = host.workers().get();
         this.onChange = onChange;
-        lobby = new Lobby(lane.loop(), self, this::send);
+        lobby = new Lobby(reactor.loop(), self, this::send);
         this.clock = clock;
-        monitor = new PeerMonitor(lane.loop(), clock, lane.view().health());
-        renewal = new LeaseRenewal(lane.loop(), lane.view().settings());
-        pulse = new Pulse(lane, self, newestLevel, leaving, renewal);
-        locator = new DirectoryLocator(lane.loop(), self, seeds, this::send);
+        monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health());
+        renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
+        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal);
+        locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
         peers = new GossipPeers(List.of(self.address()), 0);
         Decoder file = Format.NODE.read(disk, FILE);
         if (file != null) {
@@ -84,8 +89,8 @@ public final class Membership {
                         "the data folder belongs to the node " + name + ", not to " + self.name());
             }
             saved = Placement.read(file);
-            lane.view().adopt(saved);
-            terms.check(saved.settings());
+            reactor.view().adopt(saved);
+            clusterSettings.check(saved.settings());
             learn(saved);
         }
     }
@@ -93,14 +98,14 @@ public final class Membership {
     public void start() {
         if (saved != null) {
             follow(saved);
-            pulse.start();
+            heartbeats.start();
         }
         tick();
-        lane.loop().every(TICK_MS, this::tick);
+        reactor.loop().every(TICK_MS, this::tick);
     }
 
     private void tick() {
-        editions.tick();
+        placementHistory.tick();
         askedForVersion = 0;
         if (saved == null) {
             greet(seeds);
@@ -111,29 +116,29 @@ public final class Membership {
         if (hasPings()) {
             monitor.tick(peers.sample());
             renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
-            if (locator.tick(saved, pulse.isAnswered())) {
+            if (locator.tick(saved, heartbeats.isAnswered())) {
                 follow(saved);
             }
         } else {
             clock.trustSystem();
         }
-        if (!pulse.isAnswered()) {
+        if (!heartbeats.isAnswered()) {
             ping(peers.walk(++stepsWalked));
             // After a long absence, all the members that it knew may be gone.
             if (stepsWalked % TICKS_PER_SEED_GREETING == 1) {
                 greet(seeds);
             }
         } else if (renewal.trailsDirectory()) {
-            ping(lane.view()
+            ping(reactor.view()
                     .placement()
-                    .address(Shard.DIRECTORY_ID, lane.loop().random().nextInt(Shard.SLOTS)));
+                    .address(Shard.DIRECTORY_ID, reactor.loop().random().nextInt(Shard.REPLICAS)));
         }
     }
 
     private void follow(Placement placement) {
         saved = placement;
-        lane.view().adopt(locator.correct(placement));
-        peers = GossipPeers.of(lane.view().placement(), self);
+        reactor.view().adopt(locator.correct(placement));
+        peers = GossipPeers.of(reactor.view().placement(), self);
         if (!hasPings()) {
             clock.trustSystem();
         }
@@ -141,14 +146,16 @@ public final class Membership {
     }
 
     private boolean hasPings() {
-        return lane.view().hasPlacement()
-                && lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+        return reactor.view().hasPlacement()
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
     }
 
     /** Compares placements with another node and, if the cluster's level allows it, clocks and health too. */
     public void ping(String address) {
         if (!address.equals(self.address())) {
-            send(address, hasPings() ? new Gossip.Ping(version(), lane.loop().nowMs()) : new Gossip.Hello(version()));
+            send(
+                    address,
+                    hasPings() ? new Gossip.Ping(version(), reactor.loop().nowMs()) : new Gossip.Hello(version()));
         }
     }
 
@@ -156,13 +163,13 @@ public final class Membership {
         addresses.forEach(address -> send(address, new Gossip.Hello(version())));
     }
 
-    public void receive(String from, Decoder letter) {
-        Gossip gossip = Gossip.read(letter);
+    public void receive(String from, Decoder message) {
+        Gossip gossip = Gossip.read(message);
         switch (gossip) {
             case Gossip.News(Placement placement) -> offer(placement);
             case Gossip.Changed(Change change) -> {
-                Placement base = editions.get(change.fromVersion());
-                if (base != null && change.toVersion() > editions.newestVersion()) {
+                Placement base = placementHistory.get(change.fromVersion());
+                if (base != null && change.toVersion() > placementHistory.newestVersion()) {
                     offer(change.applyTo(base));
                 }
             }
@@ -177,9 +184,9 @@ public final class Membership {
                 monitor.hear(from, pong, peers.sample());
                 renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
             }
-            case Gossip.Hello(long version) when version > 0 || lane.view().hasPlacement() -> onHello(from, version);
+            case Gossip.Hello(long version) when version > 0 || reactor.view().hasPlacement() -> onHello(from, version);
             case Gossip.Hello _, Gossip.Enlist _, Gossip.Waiting _, Gossip.Found _ -> {
-                if (editions.newestVersion() == 0) {
+                if (placementHistory.newestVersion() == 0) {
                     receiveInLobby(from, gossip);
                 } else {
                     update(from, 0);
@@ -191,7 +198,7 @@ public final class Membership {
     private void onPing(String from, Gossip.Ping ping) {
         askIfNewer(from, ping.version());
         update(from, ping.version());
-        if (lane.view().hasPlacement()) {
+        if (reactor.view().hasPlacement()) {
             send(from, monitor.answer(ping, version()));
         }
     }
@@ -201,21 +208,21 @@ public final class Membership {
         update(from, version);
         if (version > 0 && !hasPings()) {
             // Nodes of release 0.2 answer no greeting, so until the upgrade ends, one of their own must do.
-            renewal.onMajority(OptionalLong.of(lane.loop().nowMs()));
+            renewal.onMajority(OptionalLong.of(reactor.loop().nowMs()));
         }
     }
 
     /** Several peers announce each version, and one copy is enough. */
     private void askIfNewer(String address, long theirVersion) {
         renewal.onAnnounced(theirVersion);
-        if (theirVersion > Math.max(editions.newestVersion(), askedForVersion)) {
+        if (theirVersion > Math.max(placementHistory.newestVersion(), askedForVersion)) {
             askedForVersion = theirVersion;
             send(address, new Gossip.Hello(version()));
         }
     }
 
     private void update(String address, long theirVersion) {
-        Encodable update = theirVersion < version() ? editions.update(theirVersion) : null;
+        Encodable update = theirVersion < version() ? placementHistory.update(theirVersion) : null;
         if (update != null) {
             send(address, update);
         }
@@ -236,30 +243,30 @@ public final class Membership {
                                     first.isFounded(),
                                     first.members(),
                                     first.shards(),
-                                    terms.settings())
+                                    clusterSettings.settings())
                             .at(ClusterLevel.at(newestLevel)));
                 }
             }
         }
     }
 
-    /** Follows this placement if it is the newest so far, once it is saved. One that breaks its terms stops the node. */
+    /** Follows this placement if it is the newest so far, once it is saved. One that breaks its settings stops the node. */
     public void offer(Placement placement) {
-        if (placement.version() <= editions.newestVersion()) {
+        if (placement.version() <= placementHistory.newestVersion()) {
             return;
         }
-        terms.check(placement.settings());
+        clusterSettings.check(placement.settings());
         learn(placement);
         worker.execute(() -> {
             save(disk, self.name(), placement);
-            lane.loop().execute(() -> {
-                boolean first = !lane.view().hasPlacement();
+            reactor.loop().execute(() -> {
+                boolean first = !reactor.view().hasPlacement();
                 follow(placement);
                 greet(peers.audience());
                 if (first) {
                     peers.sample().forEach(this::ping);
                     LOG.info("this node belongs to the cluster {}", placement.clusterName());
-                    pulse.start();
+                    heartbeats.start();
                 }
             });
         });
@@ -267,23 +274,23 @@ public final class Membership {
 
     /** Asks for a cluster to be founded, and says what stood in the way of the last request. Any thread may call it. */
     public String found(Founding founding) {
-        lane.loop().execute(() -> lobby.ask(founding));
+        reactor.loop().execute(() -> lobby.ask(founding));
         return lobby.obstacle();
     }
 
     private void learn(Placement placement) {
-        editions.add(placement);
-        lane.view().settings().learn(placement);
+        placementHistory.add(placement);
+        reactor.view().settings().learn(placement);
         renewal.onNewPlacement();
     }
 
     /** Only the first placement must be saved before it is passed on. The directory has committed every later one. */
     private long version() {
-        return lane.view().hasPlacement() ? editions.newestVersion() : 0;
+        return reactor.view().hasPlacement() ? placementHistory.newestVersion() : 0;
     }
 
     private void send(String address, Encodable gossip) {
-        lane.mail().send(address, Letter.Type.GOSSIP, 0, gossip);
+        reactor.messageBatcher().send(address, Message.Type.GOSSIP, 0, gossip);
     }
 
     static void save(Disk disk, String node, Placement placement) {

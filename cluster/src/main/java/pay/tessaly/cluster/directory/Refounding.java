@@ -21,7 +21,7 @@ public final class Refounding {
     /** @throws IllegalArgumentException if these members can't hold the shards */
     public Refounding(Placement old, long clusterId, List<Member> members, Map<String, String> addedSettings) {
         Founding founding = new Founding(
-                Shard.SLOTS,
+                Shard.REPLICAS,
                 old.shards().stream()
                         .map(Shard::kind)
                         .distinct()
@@ -29,7 +29,7 @@ public final class Refounding {
                         .map(kind -> new Founding.Kind(kind, old.shards(kind).size(), 0))
                         .toList());
         String obstacle =
-                members.size() < Shard.SLOTS ? "a cluster needs at least three nodes" : founding.obstacle(members);
+                members.size() < Shard.REPLICAS ? "a cluster needs at least three nodes" : founding.obstacle(members);
         if (!obstacle.isEmpty()) {
             throw new IllegalArgumentException(obstacle);
         }
@@ -57,7 +57,7 @@ public final class Refounding {
             if (!shard.involves(node)) {
                 continue;
             }
-            ShardFiles replica = new ShardFiles(folder, shard.id(), shard.seatNumber(shard.slotOf(node)));
+            ShardFiles replica = new ShardFiles(folder, shard.id(), shard.assignmentNumber(shard.replicaIdOf(node)));
             if (shard.id() == Shard.DIRECTORY_ID) {
                 replica.write(Directory.imageOf(placement), ShardFiles.START, _ -> new byte[0]);
             } else {

@@ -116,7 +116,7 @@ final class Roster implements Health {
     }
 
     long periodMs() {
-        return Pulse.periodMs(placement.get());
+        return Heartbeats.periodMs(placement.get());
     }
 
     private long silentMs() {
@@ -124,6 +124,6 @@ final class Roster implements Health {
     }
 
     static long silentMs(Placement placement) {
-        return Math.max(MIN_SILENT_MS, 3 * Pulse.periodMs(placement));
+        return Math.max(MIN_SILENT_MS, 3 * Heartbeats.periodMs(placement));
     }
 }

@@ -19,11 +19,11 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.plan.Planner;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.service.Leader;
-import pay.tessaly.cluster.service.Tenure;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
 
 /** The directory's leader: it hears the nodes' heartbeats, and decides the next placement. */
-final class Supervisor implements Tenure {
+final class Supervisor implements LeaderRole {
     private static final byte[] NO_NEWS = new HeartbeatAnswer.NoNews().toBytes();
     private static final int ROUNDS_PER_HEARTBEAT = 3;
 
@@ -96,7 +96,7 @@ final class Supervisor implements Tenure {
         nextRoundMs = loop.nowMs() + roster.periodMs() / ROUNDS_PER_HEARTBEAT;
         roster.refresh();
         var leading = HeartbeatAnswer.Leading.of(status().leaders());
-        boolean allLed = !leading.slots().contains(Shard.NO_SLOT);
+        boolean allLed = !leading.replicaIds().contains(Shard.NO_REPLICA_ID);
         if (allLed || roster.isComplete()) {
             leaders = leading.toBytes();
             leadersDigest = leading.digest();

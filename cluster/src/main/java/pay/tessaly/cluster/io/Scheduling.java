@@ -28,7 +28,7 @@ public final class Scheduling {
     /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
     private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
 
-    /** A quarter of a core that a lane keeps busy. */
+    /** A quarter of a core that a reactor keeps busy. */
     private static final int COMPILER_NICE = 5;
 
     /** A node that starts under load can't keep up until it is compiled, which takes this long on half a core. */
@@ -77,7 +77,7 @@ public final class Scheduling {
     }
 
     /**
-     * On a node with no core to spare, puts the JVM's compilers behind the lanes after a while. The JVM's own option for
+     * On a node with no core to spare, puts the JVM's compilers behind the reactors after a while. The JVM's own option for
      * this acts from the start, and warns unless it runs as root.
      */
     public static void lowerCompilersOnceWarm() {

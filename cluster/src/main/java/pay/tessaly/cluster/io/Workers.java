@@ -17,7 +17,7 @@ public final class Workers {
         return serial(name, Scheduling::wakePromptly);
     }
 
-    /** For checkpoints, indexing and copies, which should use the time that the lanes leave. */
+    /** For checkpoints, indexing and copies, which should use the time that the reactors leave. */
     public static Executor yielding(String name) {
         return serial(name, Scheduling::lowerPriority);
     }

@@ -138,8 +138,9 @@ public final class Placement implements Encodable {
         return candidates.get(HashRange.of(id, candidates.size()));
     }
 
-    public String address(int shard, int slot) {
-        return requireNonNull(members.get(shard(shard).seats().get(slot).node()))
+    public String address(int shard, int replicaId) {
+        return requireNonNull(
+                        members.get(shard(shard).assignments().get(replicaId).node()))
                 .address();
     }
 

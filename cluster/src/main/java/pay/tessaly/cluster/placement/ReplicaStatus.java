@@ -8,10 +8,10 @@ import pay.tessaly.base.Encoder;
 /**
  * How one node's copy of a shard is doing.
  *
- * @param lane the event loop that it lives on, which it keeps while the node runs
- * @param ticket names a copy that has no seat, for {@link Shard.Move}
+ * @param reactor the event loop that it lives on, which it keeps while the node runs
+ * @param ticket names a copy that has no assignment, for {@link Shard.Move}
  */
-public record ReplicaStatus(int shard, State state, int epoch, boolean leading, int lane, long ticket)
+public record ReplicaStatus(int shard, State state, int epoch, boolean leading, int reactor, long ticket)
         implements Encodable {
     public enum State {
         LOADING,
@@ -21,10 +21,10 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
         HALTED,
         CATCHING_UP,
         CURRENT,
-        /** The first half of a move: it has no seat yet. */
+        /** The first half of a move: it has no assignment yet. */
         COPYING,
         COPIED,
-        /** Its seat has gone to another node. */
+        /** Its assignment has gone to another node. */
         RETIRED,
         /** It may vote, and knows of no leader. Below V0_3 this reads as {@link #CATCHING_UP}. */
         NO_LEADER;
@@ -34,7 +34,12 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
 
     @Override
     public void write(Encoder out) {
-        out.number(shard).choice(state).number(epoch).flag(leading).number(lane).number(ticket);
+        out.number(shard)
+                .choice(state)
+                .number(epoch)
+                .flag(leading)
+                .number(reactor)
+                .number(ticket);
     }
 
     public static ReplicaStatus read(Decoder in) {

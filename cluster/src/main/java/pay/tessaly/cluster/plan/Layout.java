@@ -27,19 +27,20 @@ public final class Layout {
         List<Shard> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             List<Member> chosen = new ArrayList<>();
-            while (chosen.size() < Shard.SLOTS) {
+            while (chosen.size() < Shard.REPLICAS) {
                 chosen.add(requireNonNull(hosts.best(chosen, _ -> true)));
                 hosts.count(chosen.getLast().name(), 1);
             }
-            List<Shard.Seat> seats =
-                    chosen.stream().map(host -> new Shard.Seat(host.name(), 1)).toList();
-            added.add(new Shard(shards.size() + index, kind, index, seats, index % Shard.SLOTS, null));
+            List<Shard.ReplicaAssignment> assignments = chosen.stream()
+                    .map(host -> new Shard.ReplicaAssignment(host.name(), 1))
+                    .toList();
+            added.add(new Shard(shards.size() + index, kind, index, assignments, index % Shard.REPLICAS, null));
         }
-        added.forEach(shard -> shard.seats().forEach(seat -> earlier.add(seat.node(), 1)));
+        added.forEach(shard -> shard.assignments().forEach(assignment -> earlier.add(assignment.node(), 1)));
         shards.addAll(Leaders.balance(
                 added,
-                (shard, slot) ->
-                        new Leaders.Place(requireNonNull(members.get(shard.node(slot))), Leaders.Place.ANY_LANE),
+                (shard, replicaId) -> new Leaders.Place(
+                        requireNonNull(members.get(shard.node(replicaId))), Leaders.Place.ANY_REACTOR),
                 (_, _) -> true));
     }
 

@@ -17,34 +17,34 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * Evens out the preferred leaders of one kind: over lanes, since one full lane limits the whole cluster, and then over
- * nodes. A lane with too many may share no shard with one that has too few, so leadership is passed along chains.
+ * Evens out the preferred leaders of one kind: over reactors, since one full reactor limits the whole cluster, and then over
+ * nodes. A reactor with too many may share no shard with one that has too few, so leadership is passed along chains.
  */
 final class Leaders {
-    /** Small enough that a node's share only breaks ties between lanes. */
+    /** Small enough that a node's share only breaks ties between reactors. */
     private static final double NODE_WEIGHT = 1.0 / (1 << 20);
 
     /** Where a replica runs. */
-    record Place(Member node, int lane) {
-        /** Before there are any replicas. A node spreads those that it is to lead over its lanes by itself. */
-        static final int ANY_LANE = -1;
+    record Place(Member node, int reactor) {
+        /** Before there are any replicas. A node spreads those that it is to lead over its reactors by itself. */
+        static final int ANY_REACTOR = -1;
 
-        static final int UNKNOWN_LANE = -2;
+        static final int UNKNOWN_REACTOR = -2;
 
         @Override
         public boolean equals(Object other) {
             return other instanceof Place place
-                    && lane == place.lane
+                    && reactor == place.reactor
                     && node.name().equals(place.node.name());
         }
 
         @Override
         public int hashCode() {
-            return node.name().hashCode() * 31 + lane;
+            return node.name().hashCode() * 31 + reactor;
         }
     }
 
-    private record Pass(Place from, int shard, int toSlot) {}
+    private record Pass(Place from, int shard, int toReplicaId) {}
 
     private final List<Shard> shards;
     private final List<List<Place>> places;
@@ -56,8 +56,8 @@ final class Leaders {
         this.shards = new ArrayList<>(shards);
         this.mayLead = mayLead;
         places = shards.stream()
-                .map(shard -> IntStream.range(0, Shard.SLOTS)
-                        .mapToObj(slot -> placeOf.apply(shard, slot))
+                .map(shard -> IntStream.range(0, Shard.REPLICAS)
+                        .mapToObj(replicaId -> placeOf.apply(shard, replicaId))
                         .toList())
                 .toList();
     }
@@ -78,23 +78,23 @@ final class Leaders {
     private void replaceIfUnfit(Shard shard) {
         if (!isFit(shard, shard.preferred())) {
             shard.succession().stream()
-                    .filter(slot -> isFit(shard, slot))
-                    .min(Comparator.comparingDouble(slot -> costOfOneMore(at(shard, slot))))
-                    // With every seat on a draining node, a move must still be able to get past the leader.
+                    .filter(replicaId -> isFit(shard, replicaId))
+                    .min(Comparator.comparingDouble(replicaId -> costOfOneMore(at(shard, replicaId))))
+                    // With every assignment on a draining node, a move must still be able to get past the leader.
                     .or(() -> shard.succession().stream()
-                            .filter(slot -> !isMoving(shard, slot))
+                            .filter(replicaId -> !isMoving(shard, replicaId))
                             .findFirst())
-                    .ifPresent(slot -> prefer(shard.index(), slot));
+                    .ifPresent(replicaId -> prefer(shard.index(), replicaId));
         }
     }
 
     /**
-     * A search that fails rules out all that it reached, since the lanes after it are no fuller. A silent node's lanes
+     * A search that fails rules out all that it reached, since the reactors after it are no fuller. A silent node's reactors
      * aren't known, so it keeps its shards for when it returns, and gets no more.
      */
     private boolean relieveTheFullest() {
         List<Place> fullestFirst = new ArrayList<>(led.keySet());
-        fullestFirst.removeIf(place -> place.lane == Place.UNKNOWN_LANE);
+        fullestFirst.removeIf(place -> place.reactor == Place.UNKNOWN_REACTOR);
         fullestFirst.sort(Comparator.comparingDouble(this::gainOfOneLess).reversed());
         Set<Place> ruledOut = new HashSet<>();
         boolean improved = false;
@@ -111,18 +111,18 @@ final class Leaders {
             Place from = next.remove();
             for (int index : ledAt(from)) {
                 Shard shard = shards.get(index);
-                for (int slot : shard.succession()) {
-                    Place to = at(shard, slot);
+                for (int replicaId : shard.succession()) {
+                    Place to = at(shard, replicaId);
                     if (to.equals(full)
-                            || to.lane == Place.UNKNOWN_LANE
+                            || to.reactor == Place.UNKNOWN_REACTOR
                             || ruledOut.contains(to)
-                            || !isFit(shard, slot)
-                            || reachedBy.putIfAbsent(to, new Pass(from, index, slot)) != null) {
+                            || !isFit(shard, replicaId)
+                            || reachedBy.putIfAbsent(to, new Pass(from, index, replicaId)) != null) {
                         continue;
                     }
                     if (costOfOneMore(to) < gainOfOneLess(full)) {
                         for (Pass pass = reachedBy.get(to); pass != null; pass = reachedBy.get(pass.from)) {
-                            prefer(pass.shard, pass.toSlot);
+                            prefer(pass.shard, pass.toReplicaId);
                         }
                         return true;
                     }
@@ -135,12 +135,12 @@ final class Leaders {
     }
 
     private double costOfOneMore(Place place) {
-        return (place.lane == Place.ANY_LANE ? 0 : ledAt(place).size())
+        return (place.reactor == Place.ANY_REACTOR ? 0 : ledAt(place).size())
                 + NODE_WEIGHT * byNode.costOfOneMore(place.node);
     }
 
     private double gainOfOneLess(Place place) {
-        return (place.lane == Place.ANY_LANE ? 0 : ledAt(place).size() - 1)
+        return (place.reactor == Place.ANY_REACTOR ? 0 : ledAt(place).size() - 1)
                 + NODE_WEIGHT * byNode.gainOfOneLess(place.node);
     }
 
@@ -148,17 +148,17 @@ final class Leaders {
         return led.getOrDefault(place, Set.of());
     }
 
-    private boolean isFit(Shard shard, int slot) {
-        return !isMoving(shard, slot) && mayLead.test(shard, at(shard, slot).node);
+    private boolean isFit(Shard shard, int replicaId) {
+        return !isMoving(shard, replicaId) && mayLead.test(shard, at(shard, replicaId).node);
     }
 
-    private static boolean isMoving(Shard shard, int slot) {
-        return shard.move() != null && shard.move().slot() == slot;
+    private static boolean isMoving(Shard shard, int replicaId) {
+        return shard.move() != null && shard.move().replicaId() == replicaId;
     }
 
-    private void prefer(int index, int slot) {
+    private void prefer(int index, int replicaId) {
         count(shards.get(index), -1);
-        shards.set(index, shards.get(index).preferring(slot));
+        shards.set(index, shards.get(index).preferring(replicaId));
         count(shards.get(index), 1);
     }
 
@@ -173,7 +173,7 @@ final class Leaders {
         }
     }
 
-    private Place at(Shard shard, int slot) {
-        return places.get(shard.index()).get(slot);
+    private Place at(Shard shard, int replicaId) {
+        return places.get(shard.index()).get(replicaId);
     }
 }

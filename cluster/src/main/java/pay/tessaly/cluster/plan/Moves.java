@@ -9,7 +9,7 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * Takes a move through its steps: copy, switch the seat, clear. Each step is in the placement, so whichever node leads
+ * Takes a move through its steps: copy, switch the assignment, clear. Each step is in the placement, so whichever node leads
  * the directory next goes on from there.
  */
 record Moves(Health health) {
@@ -18,57 +18,57 @@ record Moves(Health health) {
         if (move == null) {
             return shard;
         }
-        if (shard.node(move.slot()).equals(move.to())) {
-            return isCurrent(shard, move.slot()) ? shard.moving(null) : shard;
+        if (shard.node(move.replicaId()).equals(move.to())) {
+            return isCurrent(shard, move.replicaId()) ? shard.moving(null) : shard;
         }
         if (!mayTake.test(move.to())
-                || shard.peers(move.slot())
+                || shard.peers(move.replicaId())
                         .anyMatch(peer -> !health.of(shard.node(peer)).isAlive())) {
             return shard.moving(null);
         }
         if (!maySwitch(shard, move)) {
             return shard;
         }
-        boolean planned = move.from().equals(shard.node(move.slot()))
+        boolean planned = move.from().equals(shard.node(move.replicaId()))
                 && health.of(move.from()).isAlive();
         long ticket =
                 planned ? requireNonNull(health.replica(move.to(), shard.id())).ticket() : 0;
-        return shard.seating(move.slot(), move.to())
-                .moving(new Shard.Move(move.slot(), move.from(), move.to(), ticket));
+        return shard.seating(move.replicaId(), move.to())
+                .moving(new Shard.Move(move.replicaId(), move.from(), move.to(), ticket));
     }
 
     /** The new host may count as damaged until it has caught up, and a shard can bear only one such replica. */
     private boolean maySwitch(Shard shard, Shard.Move move) {
         ReplicaStatus copy = health.replica(move.to(), shard.id());
-        ReplicaStatus old = health.replica(shard.node(move.slot()), shard.id());
+        ReplicaStatus old = health.replica(shard.node(move.replicaId()), shard.id());
         return copy != null
                 && copy.state() == ReplicaStatus.State.COPIED
                 && health.of(move.to()) == Health.Presence.STEADY
                 && (old == null || !old.leading())
-                && shard.preferred() != move.slot()
-                && arePeersCurrent(shard, move.slot());
+                && shard.preferred() != move.replicaId()
+                && arePeersCurrent(shard, move.replicaId());
     }
 
-    boolean arePeersCurrent(Shard shard, int slot) {
-        return shard.peers(slot).allMatch(peer -> isCurrent(shard, peer));
+    boolean arePeersCurrent(Shard shard, int replicaId) {
+        return shard.peers(replicaId).allMatch(peer -> isCurrent(shard, peer));
     }
 
-    private boolean isCurrent(Shard shard, int slot) {
-        Shard.Seat seat = shard.seats().get(slot);
-        ReplicaStatus status = health.replica(seat.node(), shard.id());
+    private boolean isCurrent(Shard shard, int replicaId) {
+        Shard.ReplicaAssignment assignment = shard.assignments().get(replicaId);
+        ReplicaStatus status = health.replica(assignment.node(), shard.id());
         return status != null
                 && status.state() == ReplicaStatus.State.CURRENT
-                && status.epoch() == seat.epoch()
-                && health.of(seat.node()) == Health.Presence.STEADY;
+                && status.epoch() == assignment.epoch()
+                && health.of(assignment.node()) == Health.Presence.STEADY;
     }
 
-    /** Whether both peers run, and one of them can't start without this slot. */
-    boolean arePeersWaitingFor(Shard shard, int slot) {
-        List<ReplicaStatus> peers = shard.peers(slot)
+    /** Whether both peers run, and one of them can't start without this replica. */
+    boolean arePeersWaitingFor(Shard shard, int replicaId) {
+        List<ReplicaStatus> peers = shard.peers(replicaId)
                 .mapToObj(peer -> health.replica(shard.node(peer), shard.id()))
                 .filter(Objects::nonNull)
                 .toList();
-        return peers.size() == Shard.SLOTS - 1
+        return peers.size() == Shard.REPLICAS - 1
                 && peers.stream().anyMatch(peer -> peer.state() == ReplicaStatus.State.WAITING_FOR_PEERS);
     }
 }

@@ -71,12 +71,13 @@ public final class Planner {
                 && !isLost(node)
                 && !health.isImpaired(node.name())
                 && (health.of(node.name()).isAlive()
-                        || shard.seats().stream().noneMatch(seat -> health.isImpaired(seat.node())));
+                        || shard.assignments().stream().noneMatch(assignment -> health.isImpaired(assignment.node())));
     }
 
-    private Leaders.Place place(Shard shard, int slot) {
-        ReplicaStatus status = health.replica(shard.node(slot), shard.id());
-        return new Leaders.Place(member(shard.node(slot)), status == null ? Leaders.Place.UNKNOWN_LANE : status.lane());
+    private Leaders.Place place(Shard shard, int replicaId) {
+        ReplicaStatus status = health.replica(shard.node(replicaId), shard.id());
+        return new Leaders.Place(
+                member(shard.node(replicaId)), status == null ? Leaders.Place.UNKNOWN_REACTOR : status.reactor());
     }
 
     /** A replica that is moving counts at its destination. */
@@ -84,8 +85,8 @@ public final class Planner {
         Tally others = new Tally();
         Tally own = new Tally();
         for (Shard shard : shards) {
-            for (int slot = 0; slot < Shard.SLOTS; slot++) {
-                (shard.kind().equals(kind) ? own : others).add(shard.destination(slot), 1);
+            for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+                (shard.kind().equals(kind) ? own : others).add(shard.destination(replicaId), 1);
             }
         }
         List<Member> able =
@@ -98,28 +99,29 @@ public final class Planner {
     private void consider(Shard shard, Reason reason) {
         Hosts hosts = requireNonNull(hostsByKind.get(shard.kind()));
         List<Integer> fullestFirst = new ArrayList<>();
-        for (int slot : shard.succession().reversed()) {
-            if (reasonToLeave(member(shard.node(slot)), shard.kind()) == reason) {
-                fullestFirst.add(slot);
+        for (int replicaId : shard.succession().reversed()) {
+            if (reasonToLeave(member(shard.node(replicaId)), shard.kind()) == reason) {
+                fullestFirst.add(replicaId);
             }
         }
-        fullestFirst.sort(Comparator.comparingDouble(slot -> -hosts.fullness(member(shard.node(slot)))));
-        for (int slot : fullestFirst) {
-            if (tryToMove(shard, slot, reason, hosts)) {
+        fullestFirst.sort(Comparator.comparingDouble(replicaId -> -hosts.fullness(member(shard.node(replicaId)))));
+        for (int replicaId : fullestFirst) {
+            if (tryToMove(shard, replicaId, reason, hosts)) {
                 return;
             }
         }
     }
 
-    private boolean tryToMove(Shard shard, int slot, Reason reason, Hosts hosts) {
-        Member from = member(shard.node(slot));
-        List<Member> peers =
-                shard.peers(slot).mapToObj(peer -> member(shard.node(peer))).toList();
+    private boolean tryToMove(Shard shard, int replicaId, Reason reason, Hosts hosts) {
+        Member from = member(shard.node(replicaId));
+        List<Member> peers = shard.peers(replicaId)
+                .mapToObj(peer -> member(shard.node(peer)))
+                .toList();
         if (reason == Reason.BALANCE && !(health.of(from.name()).isAlive() && hosts.mayImproveOn(from, peers))) {
             return false;
         }
-        boolean forced = isWrittenOff(from) && moves.arePeersWaitingFor(shard, slot);
-        if (!forced && !mayStartMove(shard, slot, reason)) {
+        boolean forced = isWrittenOff(from) && moves.arePeersWaitingFor(shard, replicaId);
+        if (!forced && !mayStartMove(shard, replicaId, reason)) {
             return false;
         }
         // The best node is waited for if it is busy: the next best would only have to pass the replica on.
@@ -132,39 +134,42 @@ public final class Planner {
                 || (!forced && arriving.of(to.name()) >= MAX_MOVES_TO_NODE)) {
             return false;
         }
-        hosts.count(shard.destination(slot), -1);
+        hosts.count(shard.destination(replicaId), -1);
         hosts.count(to.name(), 1);
         countMove(shard, -1);
-        Shard next = forced ? force(shard, slot, to) : shard.moving(moveOf(shard, slot, to));
+        Shard next = forced ? force(shard, replicaId, to) : shard.moving(moveOf(shard, replicaId, to));
         countMove(next, 1);
         shards.set(shard.id(), next);
         return true;
     }
 
-    private boolean mayStartMove(Shard shard, int slot, Reason reason) {
+    private boolean mayStartMove(Shard shard, int replicaId, Reason reason) {
         Shard.Move move = shard.move();
         if (move != null) {
             // Its new host was lost after the switch.
-            return reason == Reason.LOST && move.to().equals(shard.node(slot)) && moves.arePeersCurrent(shard, slot);
+            return reason == Reason.LOST
+                    && move.to().equals(shard.node(replicaId))
+                    && moves.arePeersCurrent(shard, replicaId);
         }
         return underWay < MAX_MOVES
-                && shard.peers(slot).allMatch(peer -> serving.of(shard.node(peer)) < MAX_MOVES_OF_NODES_SHARDS)
-                && moves.arePeersCurrent(shard, slot);
+                && shard.peers(replicaId).allMatch(peer -> serving.of(shard.node(peer)) < MAX_MOVES_OF_NODES_SHARDS)
+                && moves.arePeersCurrent(shard, replicaId);
     }
 
     /** When a move is redirected, the node that it began at goes on keeping its copy. */
-    private static Shard.Move moveOf(Shard shard, int slot, Member to) {
+    private static Shard.Move moveOf(Shard shard, int replicaId, Member to) {
         Shard.Move earlier = shard.move();
         boolean keeps = earlier != null && !earlier.from().equals(to.name());
-        return new Shard.Move(slot, keeps ? requireNonNull(earlier).from() : shard.node(slot), to.name(), 0);
+        return new Shard.Move(replicaId, keeps ? requireNonNull(earlier).from() : shard.node(replicaId), to.name(), 0);
     }
 
-    /** Another slot's move is kept only if it is past its switch, when its old host may have entries that matter. */
-    private static Shard force(Shard shard, int slot, Member to) {
+    /** Another replica's move is kept only if it is past its switch, when its old host may have entries that matter. */
+    private static Shard force(Shard shard, int replicaId, Member to) {
         Shard.Move move = shard.move();
-        boolean keep =
-                move != null && move.slot() != slot && shard.node(move.slot()).equals(move.to());
-        return shard.seating(slot, to.name()).moving(keep ? move : moveOf(shard.moving(null), slot, to));
+        boolean keep = move != null
+                && move.replicaId() != replicaId
+                && shard.node(move.replicaId()).equals(move.to());
+        return shard.seating(replicaId, to.name()).moving(keep ? move : moveOf(shard.moving(null), replicaId, to));
     }
 
     private void countMove(Shard shard, int change) {
@@ -172,7 +177,7 @@ public final class Planner {
         if (move != null && health.of(move.to()).isAlive()) {
             underWay += change;
             arriving.add(move.to(), change);
-            shard.peers(move.slot()).forEach(peer -> serving.add(shard.node(peer), change));
+            shard.peers(move.replicaId()).forEach(peer -> serving.add(shard.node(peer), change));
         }
     }
 

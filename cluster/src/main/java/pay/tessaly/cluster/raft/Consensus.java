@@ -57,26 +57,26 @@ public final class Consensus {
 
     /** The replica around this member. */
     public interface Owner {
-        void send(int slot, Encodable message);
+        void send(int replicaId, Encodable message);
 
         void apply(LogItem committed);
 
         /** The term or the leader has changed. */
         void leaderChanged();
 
-        /** The log alone can't bring this replica up to date; it needs this slot's state. */
-        void fellBehind(int leaderSlot);
+        /** The log alone can't bring this replica up to date; it needs this replica's state. */
+        void fellBehind(int leaderReplicaId);
 
         /** Whether a log that ends here has all that this replica may have acknowledged before it started. */
         boolean isTrusted(LogPosition last);
 
-        /** False for a slot that is out of the quorums: see {@link pay.tessaly.cluster.store.QuorumMark}. */
-        boolean counts(int slot);
+        /** False for a replica that is out of the quorums: see {@link pay.tessaly.cluster.store.QuorumMark}. */
+        boolean counts(int replicaId);
 
         List<Integer> succession();
     }
 
-    private final int slot;
+    private final int replicaId;
     private final RaftEndpoint self;
     private final Loop loop;
     private final ShardLog log;
@@ -94,24 +94,24 @@ public final class Consensus {
     private long followedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
 
-    public Consensus(int slot, Loop loop, ShardLog log, Owner owner) {
-        this.slot = slot;
-        this.self = Slot.ALL.get(slot);
+    public Consensus(int replicaId, Loop loop, ShardLog log, Owner owner) {
+        this.replicaId = replicaId;
+        this.self = ReplicaId.ALL.get(replicaId);
         this.loop = loop;
         this.log = log;
         this.owner = owner;
         startedMs = loop.nowMs();
         appendedMs = startedMs;
         followedMs = startedMs;
-        elections = new ElectionTimer(slot, loop, log);
+        elections = new ElectionTimer(replicaId, loop, log);
         patience = new Patience(loop, this::vouchForFollowers);
         tasks = new Tasks(loop, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
-        followers = new Followers(slot);
+        followers = new Followers(replicaId);
         kept = new KeptBatches(log.segmentBytes());
         LogAdapter store = new LogAdapter(log);
         Callbacks callbacks = new Callbacks();
         node = RaftNode.newBuilder()
-                .setGroupId(Messages.GROUP)
+                .setGroupId(RaftCodec.GROUP)
                 .setRestoredState(store.restore(self))
                 .setConfig(config(log.applied().index()))
                 .setExecutor(tasks)
@@ -155,19 +155,19 @@ public final class Consensus {
         patience.end();
     }
 
-    /** The slot that leads as far as this replica knows, or {@link Shard#NO_SLOT}. */
+    /** The replica that leads as far as this replica knows, or {@link Shard#NO_REPLICA_ID}. */
     public int leader() {
-        return Slot.of(node.getTerm().getLeaderEndpoint());
+        return ReplicaId.of(node.getTerm().getLeaderEndpoint());
     }
 
     public boolean isLeader() {
-        return leader() == slot;
+        return leader() == replicaId;
     }
 
     /** Whether it leads, or has applied nearly all that its leader last said was committed. */
     public boolean isCurrent() {
         return isLeader()
-                || (leader() != Shard.NO_SLOT && log.applied().index() + MAX_LAG_ENTRIES >= leaderCommitIndex);
+                || (leader() != Shard.NO_REPLICA_ID && log.applied().index() + MAX_LAG_ENTRIES >= leaderCommitIndex);
     }
 
     /** For a leader: whether this follower is alive, and lacks at most so many entries of the log. */
@@ -201,12 +201,12 @@ public final class Consensus {
     }
 
     /**
-     * If the successor doesn't take over, this leader commits an empty entry. That starts its next tenure, and leaves
+     * If the successor doesn't take over, this leader commits an empty entry. That starts its next term as leader, and leaves
      * the successor's log too short to win with if the request reaches it late.
      */
     public void handOver(int successor) {
         int term = log.term();
-        node.transferLeadership(Slot.ALL.get(successor))
+        node.transferLeadership(ReplicaId.ALL.get(successor))
                 .whenComplete((_, _) -> loop.schedule(patience.extraMs(), () -> {
                     if (isLeader() && log.term() == term) {
                         replicate(NO_COMMANDS);
@@ -215,7 +215,7 @@ public final class Consensus {
     }
 
     public void receive(int from, Decoder in) {
-        RaftMessage message = Messages.read(Slot.ALL.get(from), in);
+        RaftMessage message = RaftCodec.read(ReplicaId.ALL.get(from), in);
         followers.spoke(from, loop.nowMs());
         if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
                 && message.getTerm() >= log.term()) {
@@ -239,7 +239,7 @@ public final class Consensus {
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case VoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
-            case TriggerLeaderElectionRequest _ when !owner.counts(slot) -> {}
+            case TriggerLeaderElectionRequest _ when !owner.counts(replicaId) -> {}
             case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
             case PreVoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
             case VoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
@@ -254,7 +254,7 @@ public final class Consensus {
             // The library ignores a higher term here, and two replicas could then refuse each other for ever.
             case PreVoteResponse response
             when response.getTerm() > log.term() + 1 ->
-                node.handle(Messages.vote(self, response.getTerm(), LogPosition.EMPTY, false));
+                node.handle(RaftCodec.vote(self, response.getTerm(), LogPosition.EMPTY, false));
             case VoteResponse response
             when !response.isGranted() -> {
                 elections.onVoteRefused(response.getTerm());
@@ -272,20 +272,20 @@ public final class Consensus {
     }
 
     private boolean mayStandWith(int voter) {
-        return owner.counts(slot) && owner.counts(voter);
+        return owner.counts(replicaId) && owner.counts(voter);
     }
 
     private void askForVotes() {
-        others().forEach(other -> send(other, Messages.vote(self, log.term(), log.last(), true)));
+        others().forEach(other -> send(other, RaftCodec.vote(self, log.term(), log.last(), true)));
     }
 
     private void vouchForFollowers(long heardWithinMs) {
         others().filter(other -> owner.counts(other) && followers.silentForMs(other, loop.nowMs()) < heardWithinMs)
-                .forEach(other -> node.handle(Messages.signOfLife(Slot.ALL.get(other), log.term())));
+                .forEach(other -> node.handle(RaftCodec.signOfLife(ReplicaId.ALL.get(other), log.term())));
     }
 
     private IntStream others() {
-        return IntStream.range(0, Slot.ALL.size()).filter(other -> other != slot);
+        return IntStream.range(0, ReplicaId.ALL.size()).filter(other -> other != replicaId);
     }
 
     private void onAppended(int from, AppendEntriesSuccessResponse response) {
@@ -311,11 +311,11 @@ public final class Consensus {
         if (log.applied().index() >= request.getSnapshotIndex()) {
             send(
                     from,
-                    Messages.appended(
+                    RaftCodec.appended(
                             self, log.term(), log.applied().index(), query, request.getFlowControlSequenceNumber()));
         } else {
             leaderCommitIndex = Long.MAX_VALUE;
-            send(from, Messages.notAppended(self, log.term(), 0, query, 0));
+            send(from, RaftCodec.notAppended(self, log.term(), 0, query, 0));
             owner.fellBehind(from);
         }
     }
@@ -324,7 +324,7 @@ public final class Consensus {
         if (reason != RaftNodeReportReason.ROLE_CHANGE) {
             return;
         }
-        if (leader() != Shard.NO_SLOT) {
+        if (leader() != Shard.NO_REPLICA_ID) {
             appendedMs = loop.nowMs();
             followers.startListening(loop.nowMs());
         }
@@ -340,18 +340,18 @@ public final class Consensus {
     private void send(int to, RaftMessage message) {
         Runnable send = () -> {
             if (!tasks.isStopped()) {
-                owner.send(to, out -> Messages.write(message, out));
+                owner.send(to, out -> RaftCodec.write(message, out));
             }
         };
         switch (message) {
             // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
             case AppendEntriesRequest request
-            when !request.getLogEntries().isEmpty() && !owner.counts(to) -> send(to, Messages.withoutEntries(request));
+            when !request.getLogEntries().isEmpty() && !owner.counts(to) -> send(to, RaftCodec.withoutEntries(request));
             case AppendEntriesRequest request
             when needsReleased(request) ->
                 send(
                         to,
-                        Messages.snapshot(
+                        RaftCodec.snapshot(
                                 self,
                                 request.getTerm(),
                                 kept.lastReleased(),
@@ -428,7 +428,7 @@ public final class Consensus {
         @Override
         public void send(RaftEndpoint target, RaftMessage message) {
             if (!target.equals(self)) {
-                guarded(() -> Consensus.this.send(Slot.of(target), message));
+                guarded(() -> Consensus.this.send(ReplicaId.of(target), message));
             }
         }
 

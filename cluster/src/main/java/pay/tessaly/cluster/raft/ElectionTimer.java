@@ -18,15 +18,15 @@ final class ElectionTimer {
     private static final int MAX_DOUBLINGS = 5;
     private static final long MAX_SYNC_MS = 2000;
 
-    /** How much later each slot in the line of succession stands for election. */
+    /** How much later each replica in the line of succession stands for election. */
     private static final long TURN_MS = 250;
 
-    private final int slot;
+    private final int replicaId;
     private final Loop loop;
     private final ShardLog log;
     private int term;
     private int termsWithoutCommit;
-    private int lastLeader = Shard.NO_SLOT;
+    private int lastLeader = Shard.NO_REPLICA_ID;
     private boolean hasLeader;
     private long leaderSeenMs;
     private int votedInTerm;
@@ -39,8 +39,8 @@ final class ElectionTimer {
     /** How long its last vote, for itself or another, took to become durable. */
     private long syncMs;
 
-    ElectionTimer(int slot, Loop loop, ShardLog log) {
-        this.slot = slot;
+    ElectionTimer(int replicaId, Loop loop, ShardLog log) {
+        this.replicaId = replicaId;
         this.loop = loop;
         this.log = log;
         term = log.term();
@@ -53,7 +53,7 @@ final class ElectionTimer {
             term = log.term();
             termsWithoutCommit++;
         }
-        if (leader != Shard.NO_SLOT) {
+        if (leader != Shard.NO_REPLICA_ID) {
             lastLeader = leader;
             standsInTerm = 0;
         }
@@ -61,7 +61,7 @@ final class ElectionTimer {
         if (hasLeader) {
             leaderSeenMs = Math.max(leaderSeenMs, loop.nowMs());
         }
-        hasLeader = leader != Shard.NO_SLOT;
+        hasLeader = leader != Shard.NO_REPLICA_ID;
     }
 
     /** One stall must not slow the elections of a disk that has long recovered, so it is forgotten commit by commit. */
@@ -98,7 +98,7 @@ final class ElectionTimer {
 
     boolean isMyTurn(List<Integer> succession) {
         long ahead = succession.stream()
-                .takeWhile(other -> other != slot)
+                .takeWhile(other -> other != replicaId)
                 .filter(other -> other != lastLeader)
                 .count();
         return loop.nowMs() - leaderSeenMs >= ahead * TURN_MS;

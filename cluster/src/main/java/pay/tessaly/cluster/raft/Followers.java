@@ -3,20 +3,20 @@ package pay.tessaly.cluster.raft;
 import java.util.Arrays;
 import pay.tessaly.cluster.placement.Shard;
 
-/** What a leader has heard from each of the other slots. */
+/** What a leader has heard from each of the other replicas. */
 final class Followers {
     /** No entries are kept for one that has been silent longer. It has likely stopped, and under load will need a copy. */
     private static final long KEEP_FOR_SILENT_MS = 3000;
 
-    private final int ownSlot;
-    private final long[] acknowledged = new long[Shard.SLOTS];
-    private final long[] acknowledgedMs = new long[Shard.SLOTS];
-    private final long[] spokeMs = new long[Shard.SLOTS];
-    private final long[] answeredMs = new long[Shard.SLOTS];
+    private final int ownReplicaId;
+    private final long[] acknowledged = new long[Shard.REPLICAS];
+    private final long[] acknowledgedMs = new long[Shard.REPLICAS];
+    private final long[] spokeMs = new long[Shard.REPLICAS];
+    private final long[] answeredMs = new long[Shard.REPLICAS];
     private long listeningSinceMs;
 
-    Followers(int ownSlot) {
-        this.ownSlot = ownSlot;
+    Followers(int ownReplicaId) {
+        this.ownReplicaId = ownReplicaId;
         Arrays.fill(answeredMs, Long.MIN_VALUE);
     }
 
@@ -26,39 +26,40 @@ final class Followers {
         listeningSinceMs = nowMs;
     }
 
-    void spoke(int slot, long nowMs) {
-        spokeMs[slot] = nowMs;
+    void spoke(int replicaId, long nowMs) {
+        spokeMs[replicaId] = nowMs;
     }
 
-    /** It has answered an append, with yes or no, so letters pass both ways. */
-    void answered(int slot, long nowMs) {
-        answeredMs[slot] = nowMs;
+    /** It has answered an append, with yes or no, so messages pass both ways. */
+    void answered(int replicaId, long nowMs) {
+        answeredMs[replicaId] = nowMs;
     }
 
-    boolean hasAnsweredSince(int slot, long sinceMs) {
-        return answeredMs[slot] >= sinceMs;
+    boolean hasAnsweredSince(int replicaId, long sinceMs) {
+        return answeredMs[replicaId] >= sinceMs;
     }
 
-    long silentForMs(int slot, long nowMs) {
-        return nowMs - Math.max(answeredMs[slot], listeningSinceMs);
+    long silentForMs(int replicaId, long nowMs) {
+        return nowMs - Math.max(answeredMs[replicaId], listeningSinceMs);
     }
 
-    void acknowledged(int slot, long index, long nowMs) {
-        acknowledged[slot] = index;
-        acknowledgedMs[slot] = nowMs;
+    void acknowledged(int replicaId, long index, long nowMs) {
+        acknowledged[replicaId] = index;
+        acknowledgedMs[replicaId] = nowMs;
     }
 
     /** Whether it has lately acknowledged the log up to this index, or further. */
-    boolean isAt(int slot, long index, long nowMs) {
-        return nowMs - acknowledgedMs[slot] < Consensus.LEASE_MS / 2 && acknowledged[slot] >= Math.max(1, index);
+    boolean isAt(int replicaId, long index, long nowMs) {
+        return nowMs - acknowledgedMs[replicaId] < Consensus.LEASE_MS / 2
+                && acknowledged[replicaId] >= Math.max(1, index);
     }
 
     /** The index up to which no follower that is still about needs anything. */
     long unneededUpTo(long nowMs) {
         long index = Long.MAX_VALUE;
-        for (int slot = 0; slot < Shard.SLOTS; slot++) {
-            if (slot != ownSlot && nowMs - spokeMs[slot] < KEEP_FOR_SILENT_MS) {
-                index = Math.min(index, acknowledged[slot]);
+        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+            if (replicaId != ownReplicaId && nowMs - spokeMs[replicaId] < KEEP_FOR_SILENT_MS) {
+                index = Math.min(index, acknowledged[replicaId]);
             }
         }
         return index;

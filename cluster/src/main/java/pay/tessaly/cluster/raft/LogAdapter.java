@@ -1,7 +1,7 @@
 package pay.tessaly.cluster.raft;
 
-import static pay.tessaly.cluster.raft.Messages.MEMBERS;
-import static pay.tessaly.cluster.raft.Messages.MODELS;
+import static pay.tessaly.cluster.raft.RaftCodec.MEMBERS;
+import static pay.tessaly.cluster.raft.RaftCodec.MODELS;
 
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
@@ -52,7 +52,7 @@ record LogAdapter(ShardLog log) implements RaftStore {
                         .setVotedFor(self)
                         .build(),
                 applied.index() == 0 ? null : snapshot,
-                log.unapplied().stream().map(Messages::entry).toList());
+                log.unapplied().stream().map(RaftCodec::entry).toList());
     }
 
     @Override
@@ -62,7 +62,7 @@ record LogAdapter(ShardLog log) implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        entries.forEach(entry -> log.append(Messages.item(entry)));
+        entries.forEach(entry -> log.append(RaftCodec.item(entry)));
     }
 
     @Override

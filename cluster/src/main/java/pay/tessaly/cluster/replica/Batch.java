@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.QuorumMark;
 
 /** Commands that commit as one log entry, after the leader's time of day, and the callers who wait for them. */
@@ -45,7 +45,7 @@ final class Batch {
     }
 
     /** @param own the batch that these bytes were sealed from, if this replica did that and still leads */
-    static void apply(byte[] sealed, Service service, @Nullable Batch own) {
+    static void apply(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
         if (sealed.length == 0 || QuorumMark.isMark(sealed)) {
             return;
         }
@@ -54,7 +54,7 @@ final class Batch {
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
             Consumer<Answer> reply = own == null ? null : own.replies.get(i);
-            service.apply(in.nested(), timeMs, reply == null ? null : result.clear());
+            stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
             if (own != null && reply != null) {
                 own.replies.set(i, null);
                 reply.accept(new Answer.Ok(result.toBytes()));

@@ -10,7 +10,7 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
  */
 public final class Departure {
     static final long GAP_MS = 2500;
-    /** Service managers commonly kill a process 30 s after they asked it to stop. */
+    /** State machine managers commonly kill a process 30 s after they asked it to stop. */
     static final long MAX_PACED_MS = 18_000;
 
     private final Set<Integer> released = ConcurrentHashMap.newKeySet();

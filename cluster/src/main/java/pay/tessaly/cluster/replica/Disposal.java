@@ -11,20 +11,20 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
-import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.ShardLog;
 import pay.tessaly.cluster.store.ShardStore;
 
 /**
  * Decides when a copy that the placement no longer lists may be deleted. A placement can be another history's, so its
- * word is not enough. Each of the three seats must confirm that it is current, that it has committed all that this copy
+ * word is not enough. Each of the three assignments must confirm that it is current, that it has committed all that this copy
  * has and nothing else in its place, and that its own placement doesn't list this node either.
  */
 final class Disposal {
     private static final long RETRY_MS = 500;
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final String node;
     private final ShardLog log;
     private final Set<Integer> confirmed = new HashSet<>();
@@ -32,11 +32,11 @@ final class Disposal {
     private int unanswered;
     private long nextMs;
 
-    Disposal(Lane lane, String node, ShardLog log) {
-        this.lane = lane;
+    Disposal(Reactor reactor, String node, ShardLog log) {
+        this.reactor = reactor;
         this.node = node;
         this.log = log;
-        nextMs = lane.loop().nowMs();
+        nextMs = reactor.loop().nowMs();
     }
 
     /** Asks again, unless all have confirmed. A node of version 0.2 can't, so copies stay until an upgrade ends. */
@@ -46,27 +46,28 @@ final class Disposal {
             asked = shard.involves(node) ? null : shard;
         }
         if (asked != null
-                && confirmed.size() < Shard.SLOTS
+                && confirmed.size() < Shard.REPLICAS
                 && unanswered == 0
-                && lane.loop().nowMs() >= nextMs
-                && lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
-            nextMs = lane.loop().nowMs() + RETRY_MS;
+                && reactor.loop().nowMs() >= nextMs
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            nextMs = reactor.loop().nowMs() + RETRY_MS;
             confirmed.clear();
-            IntStream.range(0, Shard.SLOTS).forEach(slot -> ask(shard, slot));
+            IntStream.range(0, Shard.REPLICAS).forEach(replicaId -> ask(shard, replicaId));
         }
-        return confirmed.size() == Shard.SLOTS;
+        return confirmed.size() == Shard.REPLICAS;
     }
 
-    private void ask(Shard shard, int slot) {
+    private void ask(Shard shard, int replicaId) {
         unanswered++;
         Encodable request =
                 out -> log.lineage().recent().write(out.number(Export.REPLACES).text(node));
-        lane.router().fetch(shard.id(), lane.view().placement().address(shard.id(), slot), request, answer -> {
-            unanswered--;
-            if (answer instanceof Answer.Ok && shard.equals(asked)) {
-                confirmed.add(slot);
-            }
-        });
+        reactor.router()
+                .fetch(shard.id(), reactor.view().placement().address(shard.id(), replicaId), request, answer -> {
+                    unanswered--;
+                    if (answer instanceof Answer.Ok && shard.equals(asked)) {
+                        confirmed.add(replicaId);
+                    }
+                });
     }
 
     /** The other side: whether this replica makes the asker's copy needless. */

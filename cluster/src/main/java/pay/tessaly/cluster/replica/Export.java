@@ -12,8 +12,8 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
@@ -25,7 +25,7 @@ final class Export {
     static final int SNAPSHOT = 1;
     static final int IMAGE = 2;
     static final int FENCE = 3;
-    static final int TESTAMENT = 4;
+    static final int HANDOFF_STATE = 4;
 
     /** Version 0.2 takes a {@link #HISTORY} at which no record starts for damage, and deletes its copy. */
     static final int HISTORY_IF_VALID = 5;
@@ -45,23 +45,23 @@ final class Export {
     /** By the index that each is as of. There is one for each replica that is copying from here. */
     private final Map<Long, Snapshot> snapshots = new HashMap<>();
 
-    private @Nullable Testament testament;
+    private @Nullable HandoffState handoffState;
     private long usedMs;
 
-    Export(Lane lane, int shard, ShardStore store, Consumer<LogPosition> onCommitted) {
+    Export(Reactor reactor, int shard, ShardStore store, Consumer<LogPosition> onCommitted) {
         this.onCommitted = onCommitted;
-        loop = lane.loop();
-        view = lane.view();
+        loop = reactor.loop();
+        view = reactor.view();
         this.shard = shard;
         this.store = store;
     }
 
-    void leave(@Nullable Testament last) {
-        testament = last;
+    void leave(@Nullable HandoffState last) {
+        handoffState = last;
     }
 
-    /** @param service null while the replica is being loaded, when only its history is served */
-    void serve(Decoder request, @Nullable Service service, Consumer<Answer> reply) {
+    /** @param stateMachine null while the replica is being loaded, when only its history is served */
+    void serve(Decoder request, @Nullable StateMachine stateMachine, Consumer<Answer> reply) {
         usedMs = loop.nowMs();
         int type = request.count();
         if (type == HISTORY || type == HISTORY_IF_VALID) {
@@ -70,14 +70,14 @@ final class Export {
                     PIECE_BYTES,
                     records -> reply.accept(
                             records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records)));
-        } else if (service == null) {
+        } else if (stateMachine == null) {
             reply.accept(Answer.unavailable("the replica is being loaded"));
         } else {
-            serve(type, request, service, reply);
+            serve(type, request, stateMachine, reply);
         }
     }
 
-    private void serve(int type, Decoder request, Service service, Consumer<Answer> reply) {
+    private void serve(int type, Decoder request, StateMachine stateMachine, Consumer<Answer> reply) {
         switch (type) {
             case LINEAGE -> reply.accept(Answer.ok(store.log().lineage()));
             case COMMITTED -> {
@@ -90,11 +90,11 @@ final class Export {
                                 ? new Answer.Ok(new byte[0])
                                 : Answer.unavailable("keep that copy"));
             case SNAPSHOT -> {
-                if (snapshots.size() >= Shard.SLOTS) {
+                if (snapshots.size() >= Shard.REPLICAS) {
                     snapshots.remove(Collections.min(snapshots.keySet()));
                 }
                 Snapshot snapshot =
-                        snapshots.computeIfAbsent(store.log().applied().index(), _ -> store.snapshot(service));
+                        snapshots.computeIfAbsent(store.log().applied().index(), _ -> store.snapshot(stateMachine));
                 reply.accept(Answer.ok(out -> {
                     snapshot.applied().write(out.number(snapshot.historyEnd()).number(snapshot.image().length));
                     snapshot.mark().write(out);
@@ -112,20 +112,20 @@ final class Export {
                                         Math.min(snapshot.image().length, from + PIECE_BYTES))));
             }
             case FENCE -> {
-                int slot = request.count();
-                boolean known = store.log().epoch(slot) >= request.count()
-                        && !store.log().mark().excludes(slot);
+                int replicaId = request.count();
+                boolean known = store.log().epoch(replicaId) >= request.count()
+                        && !store.log().mark().excludes(replicaId);
                 store.log()
                         .whenDurable(
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
             }
-            case TESTAMENT ->
+            case HANDOFF_STATE ->
                 reply.accept(
-                        testament != null
-                                        && testament.slot() == request.count()
-                                        && testament.epoch() + 1 == request.count()
-                                ? Answer.ok(testament)
-                                : Answer.unavailable("no testament for that seat"));
+                        handoffState != null
+                                        && handoffState.replicaId() == request.count()
+                                        && handoffState.epoch() + 1 == request.count()
+                                ? Answer.ok(handoffState)
+                                : Answer.unavailable("no handoff state for that assignment"));
             default -> throw MalformedException.unknown("fetch", type);
         }
     }

@@ -6,7 +6,7 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Scrubber;
 import pay.tessaly.cluster.store.ShardLog;
@@ -20,7 +20,7 @@ final class HistoryRepair {
     /** Peers that are starting, or repairing the same file, answer well within this. */
     private static final long PATIENCE_MS = 10_000;
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final String node;
     private final int shard;
     private final Scrubber scrubber;
@@ -30,19 +30,19 @@ final class HistoryRepair {
     private long nextMs;
     private long progressMs;
 
-    HistoryRepair(Lane lane, String node, int shard, ShardStore store) {
-        this.lane = lane;
+    HistoryRepair(Reactor reactor, String node, int shard, ShardStore store) {
+        this.reactor = reactor;
         this.node = node;
         this.shard = shard;
         scrubber = store.scrubber();
         log = store.log();
-        nextMs = lane.loop().nowMs();
+        nextMs = reactor.loop().nowMs();
         progressMs = nextMs;
     }
 
     void tick() {
         List<Long> damaged = scrubber.damaged();
-        long nowMs = lane.loop().nowMs();
+        long nowMs = reactor.loop().nowMs();
         if (!scrubber.isBlocking()) {
             progressMs = nowMs;
         }
@@ -54,18 +54,18 @@ final class HistoryRepair {
                     Nothing is deleted, and it goes on asking. Start the shard's other nodes, or restore a backup""", shard, damaged);
         }
         if (!damaged.isEmpty() && !fetching && nowMs >= nextMs) {
-            fetch(damaged.get(lane.loop().random().nextInt(damaged.size())));
+            fetch(damaged.get(reactor.loop().random().nextInt(damaged.size())));
         }
     }
 
     private void fetch(long position) {
-        Placement placement = lane.view().placement();
-        int slot = lane.loop().random().nextInt(Shard.SLOTS);
-        if (placement.shard(shard).node(slot).equals(node)) {
+        Placement placement = reactor.view().placement();
+        int replicaId = reactor.loop().random().nextInt(Shard.REPLICAS);
+        if (placement.shard(shard).node(replicaId).equals(node)) {
             return;
         }
         fetching = true;
-        RemoteReplica peer = new RemoteReplica(lane.router(), shard, placement.address(shard, slot));
+        RemoteReplica peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId));
         peer.historyIfValid(position, records -> {
             if (records != null
                     && records.length == 0
@@ -75,13 +75,13 @@ final class HistoryRepair {
             }
             if (records == null || new Records(records, position).next() == null) {
                 fetching = false;
-                nextMs = lane.loop().nowMs() + RETRY_MS;
+                nextMs = reactor.loop().nowMs() + RETRY_MS;
                 return;
             }
             scrubber.repair(position, records, () -> {
                 LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
                 fetching = false;
-                progressMs = lane.loop().nowMs();
+                progressMs = reactor.loop().nowMs();
             });
         });
     }

@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
@@ -36,17 +36,17 @@ final class Import {
      * @param done given null if the peer stopped answering
      */
     Import(
-            Lane lane,
+            Reactor reactor,
             int shard,
             String source,
             ShardStore store,
             long copiedUpTo,
             boolean paced,
             Consumer<@Nullable Snapshot> done) {
-        loop = lane.loop();
+        loop = reactor.loop();
         this.paced = paced;
-        checksLineage = lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
-        this.source = new RemoteReplica(lane.router(), shard, source);
+        checksLineage = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+        this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
         this.done = done;

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,12 +16,12 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.NodeConfig;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.route.Mail;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.Storage;
@@ -32,7 +33,7 @@ import pay.tessaly.cluster.store.Storage;
  *
  * <p>A folder changes only while its node is down. So a node that starts from one passes no packet to or from the peers
  * of its shards until each has compared {@link Lineage}s with it. Its placement may be a stranger's too, so it keeps away
- * from all other nodes until one has a placement that is at least as new. It runs on lane 0.
+ * from all other nodes until one has a placement that is at least as new. It runs on reactor 0.
  */
 public final class LineageCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LineageCheck.class);
@@ -75,9 +76,10 @@ public final class LineageCheck {
     }
 
     private final Loop loop;
-    private final Mail mail;
+    private final MessageBatcher messageBatcher;
     private final View view;
-    private final NodeConfig config;
+    private final Member self;
+    private final List<String> seeds;
     private final Map<Integer, Lineage> own;
     private final Map<String, Verdict> verdicts = new ConcurrentHashMap<>();
     private final Set<String> unansweredPeers = ConcurrentHashMap.newKeySet();
@@ -95,12 +97,14 @@ public final class LineageCheck {
     private volatile boolean refused;
     private volatile boolean allowsAll = true;
 
-    /** @param mail sends even what {@link #allows} would hold back */
-    public LineageCheck(Loop loop, Mail mail, View view, NodeConfig config, Storage storage) {
+    /** @param messageBatcher sends even what {@link #allows} would hold back */
+    public LineageCheck(
+            Loop loop, MessageBatcher messageBatcher, View view, Member self, List<String> seeds, Storage storage) {
         this.loop = loop;
-        this.mail = mail;
+        this.messageBatcher = messageBatcher;
         this.view = view;
-        this.config = config;
+        this.self = self;
+        this.seeds = seeds;
         own = storage.lineages();
         nonce = loop.random().nextLong();
         startedMs = loop.nowMs();
@@ -118,13 +122,12 @@ public final class LineageCheck {
         Placement placement = view.placement();
         if (placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
             placement.shards().stream()
-                    .filter(shard -> shard.involves(config.self().name()))
-                    .forEach(shard -> IntStream.range(0, Shard.SLOTS)
-                            .filter(slot ->
-                                    !shard.node(slot).equals(config.self().name()))
-                            .forEach(slot -> unansweredPeers.add(placement.address(shard.id(), slot))));
+                    .filter(shard -> shard.involves(self.name()))
+                    .forEach(shard -> IntStream.range(0, Shard.REPLICAS)
+                            .filter(replicaId -> !shard.node(replicaId).equals(self.name()))
+                            .forEach(replicaId -> unansweredPeers.add(placement.address(shard.id(), replicaId))));
             toAsk.addAll(unansweredPeers);
-            toAsk.addAll(config.seeds());
+            toAsk.addAll(seeds);
             placementIsOld = false;
             allowsAll = false;
         } else {
@@ -139,7 +142,7 @@ public final class LineageCheck {
 
     /** Whether packets may pass to or from another node. If not, it is asked again. Any thread may call it. */
     public boolean allows(String address) {
-        if (allowsAll || address.equals(config.self().address())) {
+        if (allowsAll || address.equals(self.address())) {
             return true;
         }
         boolean allowed = !refused
@@ -166,15 +169,15 @@ public final class LineageCheck {
             return;
         }
         decide();
-        toAsk.remove(config.self().address());
+        toAsk.remove(self.address());
         for (String address : new TreeSet<>(toAsk)) {
             toAsk.remove(address);
             send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own)));
         }
     }
 
-    public void receive(String from, Decoder letter) {
-        Proof theirs = Proof.read(letter);
+    public void receive(String from, Decoder message) {
+        Proof theirs = Proof.read(message);
         Map<Integer, Lineage> shared = new TreeMap<>(own);
         shared.keySet().retainAll(theirs.shards.keySet());
         boolean conflict = theirs.conflict
@@ -218,6 +221,6 @@ public final class LineageCheck {
     }
 
     private void send(String address, Proof proof) {
-        mail.send(address, Letter.Type.LINEAGE, 0, proof);
+        messageBatcher.send(address, Message.Type.LINEAGE, 0, proof);
     }
 }

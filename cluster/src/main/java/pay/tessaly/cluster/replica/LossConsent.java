@@ -32,7 +32,7 @@ public final class LossConsent {
         return last != null && accepted.contains(last.text());
     }
 
-    /** Before the node starts. Only the seats that it had in its last run can have been halted then. */
+    /** Before the node starts. Only the assignments that it had in its last run can have been halted then. */
     public void grant(View saved, String node) {
         if (saved.hasPlacement()) {
             saved.placement().shards().stream()

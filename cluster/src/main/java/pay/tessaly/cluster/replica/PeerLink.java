@@ -6,12 +6,12 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.service.Lane;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
- * One replica's letters to and from its peers. Each carries the epochs that its sender knows, so a replica that was
+ * One replica's messages to and from its peers. Each carries the epochs that its sender knows, so a replica that was
  * replaced finds out, and is ignored, even if the directory is down.
  */
 final class PeerLink {
@@ -24,77 +24,78 @@ final class PeerLink {
         /** Asks the leader to see to it that the sender can start again. Since V0_3, like those below. */
         STOPPING,
         MAY_STOP,
-        /** To a replica that is out and gets no entries, so that it doesn't pass for current, and no other seat moves. */
+        /** To a replica that is out and gets no entries, so that it doesn't pass for current, and no other assignment moves. */
         EXCLUDED;
 
         static final List<Kind> ALL = List.of(values());
     }
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final ShardLog log;
     private final int shardId;
-    private final int slot;
+    private final int replicaId;
     private final int epoch;
     private final IntConsumer onMoved;
 
-    /** @param onMoved told of each slot that turns out to have a new host */
-    PeerLink(Lane lane, ShardLog log, int shardId, int slot, int epoch, IntConsumer onMoved) {
-        this.lane = lane;
+    /** @param onMoved told of each replica that turns out to have a new host */
+    PeerLink(Reactor reactor, ShardLog log, int shardId, int replicaId, int epoch, IntConsumer onMoved) {
+        this.reactor = reactor;
         this.log = log;
         this.shardId = shardId;
-        this.slot = slot;
+        this.replicaId = replicaId;
         this.epoch = epoch;
         this.onMoved = onMoved;
     }
 
     boolean isReplaced() {
-        return log.epoch(slot) > epoch;
+        return log.epoch(replicaId) > epoch;
     }
 
-    void learnEpoch(int ofSlot, int heard) {
-        if (heard > log.epoch(ofSlot)) {
-            log.raiseEpoch(ofSlot, heard);
-            onMoved.accept(ofSlot);
+    void learnEpoch(int ofReplicaId, int heard) {
+        if (heard > log.epoch(ofReplicaId)) {
+            log.raiseEpoch(ofReplicaId, heard);
+            onMoved.accept(ofReplicaId);
         }
     }
 
     void send(int to, Kind kind, Encodable body) {
         if (!isReplaced()) {
-            lane.mail().send(lane.view().placement().address(shardId, to), Letter.Type.PEER, shardId, out -> {
-                out.number(slot).number(to);
-                for (int each = 0; each < Shard.SLOTS; each++) {
-                    out.number(log.epoch(each));
-                }
-                body.write(out.choice(kind));
-            });
+            reactor.messageBatcher()
+                    .send(reactor.view().placement().address(shardId, to), Message.Type.PEER, shardId, out -> {
+                        out.number(replicaId).number(to);
+                        for (int each = 0; each < Shard.REPLICAS; each++) {
+                            out.number(log.epoch(each));
+                        }
+                        body.write(out.choice(kind));
+                    });
         }
     }
 
     void broadcast(Kind kind, Encodable body) {
-        for (int peer = 0; peer < Shard.SLOTS; peer++) {
-            if (peer != slot) {
+        for (int peer = 0; peer < Shard.REPLICAS; peer++) {
+            if (peer != replicaId) {
                 send(peer, kind, body);
             }
         }
     }
 
-    /** Reads a letter up to its kind. Returns its sender's slot, or {@link Shard#NO_SLOT} if it must be dropped. */
-    int open(Decoder letter) {
-        int from = letter.count();
-        int to = letter.count();
-        if (from >= Shard.SLOTS) {
+    /** Reads a message up to its kind. Returns its sender's replica, or {@link Shard#NO_REPLICA_ID} if it must be dropped. */
+    int open(Decoder message) {
+        int from = message.count();
+        int to = message.count();
+        if (from >= Shard.REPLICAS) {
             throw MalformedException.unknown("slot", from);
         }
-        int[] epochs = new int[Shard.SLOTS];
-        for (int each = 0; each < Shard.SLOTS; each++) {
-            epochs[each] = letter.count();
+        int[] epochs = new int[Shard.REPLICAS];
+        for (int each = 0; each < Shard.REPLICAS; each++) {
+            epochs[each] = message.count();
         }
-        for (int each = 0; each < Shard.SLOTS; each++) {
+        for (int each = 0; each < Shard.REPLICAS; each++) {
             learnEpoch(each, epochs[each]);
         }
-        // A letter for this slot's last host is dropped too: it may answer something that this replica never said.
-        return to != slot || isReplaced() || epochs[slot] < epoch || epochs[from] < log.epoch(from)
-                ? Shard.NO_SLOT
+        // A message for this replica's last host is dropped too: it may answer something that this replica never said.
+        return to != replicaId || isReplaced() || epochs[replicaId] < epoch || epochs[from] < log.epoch(from)
+                ? Shard.NO_REPLICA_ID
                 : from;
     }
 }

@@ -27,14 +27,14 @@ final class QuorumKeeper {
 
     private final Loop loop;
     private final ShardLog log;
-    private final int slot;
+    private final int replicaId;
     private long hurrySinceMs;
     private long hurryUntilMs;
 
-    QuorumKeeper(Loop loop, ShardLog log, int slot) {
+    QuorumKeeper(Loop loop, ShardLog log, int replicaId) {
         this.loop = loop;
         this.log = log;
-        this.slot = slot;
+        this.replicaId = replicaId;
         hurryUntilMs = loop.nowMs();
     }
 
@@ -44,30 +44,30 @@ final class QuorumKeeper {
         QuorumMark mark = log.mark();
         return switch (mark.stage()) {
             case IN -> takeOut(group, shard);
-            case OUT -> isAnswering(group, mark.slot()) ? mark.next() : null;
+            case OUT -> isAnswering(group, mark.replicaId()) ? mark.next() : null;
             case LEAVING, RETURNING -> mark.next();
         };
     }
 
     private @Nullable QuorumMark takeOut(Consensus group, Shard shard) {
         long limitMs = loop.nowMs() < hurryUntilMs ? SILENT_IN_HURRY_MS : SILENT_MS;
-        for (int silent = 0; silent < shard.seats().size(); silent++) {
-            if (silent != slot && group.silentForMs(silent) >= limitMs && canDoWithout(silent, group, shard)) {
+        for (int silent = 0; silent < shard.assignments().size(); silent++) {
+            if (silent != replicaId && group.silentForMs(silent) >= limitMs && canDoWithout(silent, group, shard)) {
                 return new QuorumMark(QuorumMark.Stage.LEAVING, silent, log.term(), group.inherited());
             }
         }
         return null;
     }
 
-    /** A seat's new host may have to wait until all the others are in, so nobody else is taken out during a move. */
+    /** An assignment's new host may have to wait until all the others are in, so nobody else is taken out during a move. */
     private boolean canDoWithout(int silent, Consensus group, Shard shard) {
         Shard.Move move = shard.move();
-        return (move == null || move.slot() == silent)
-                && slotsBut(silent, shard).allMatch(other -> isAnswering(group, other));
+        return (move == null || move.replicaId() == silent)
+                && replicaIdsBut(silent, shard).allMatch(other -> isAnswering(group, other));
     }
 
     private boolean isAnswering(Consensus group, int other) {
-        return other == slot || group.hasAnsweredSince(other, loop.nowMs() - ANSWERING_MS);
+        return other == replicaId || group.hasAnsweredSince(other, loop.nowMs() - ANSWERING_MS);
     }
 
     /** A silent follower is taken out sooner, for a moment after each call. */
@@ -78,20 +78,20 @@ final class QuorumKeeper {
         hurryUntilMs = loop.nowMs() + HURRY_MS;
     }
 
-    /** Whether this slot could start again if it stopped now: each of the others has just answered, or is out for sure. */
+    /** Whether this replica could start again if it stopped now: each of the others has just answered, or is out for sure. */
     boolean mayStop(int stopping, Consensus group, Shard shard) {
         hurry();
         QuorumMark mark = log.mark();
         return mark.excludes(stopping)
                 || (mark.equals(log.appliedMark())
-                        && slotsBut(stopping, shard)
-                                .allMatch(other -> other == slot
+                        && replicaIdsBut(stopping, shard)
+                                .allMatch(other -> other == replicaId
                                         || (mark.excludes(other)
                                                 ? mark.saysOut(other)
                                                 : group.hasAnsweredSince(other, hurrySinceMs))));
     }
 
-    private static IntStream slotsBut(int excepted, Shard shard) {
-        return IntStream.range(0, shard.seats().size()).filter(other -> other != excepted);
+    private static IntStream replicaIdsBut(int excepted, Shard shard) {
+        return IntStream.range(0, shard.assignments().size()).filter(other -> other != excepted);
     }
 }

@@ -12,21 +12,21 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
-/** One node's copy of one shard: its stored data, the service built from that, and its seat in the group, if any. */
+/** One node's copy of one shard: its stored data, the state machine built from that, and its assignment in the group, if any. */
 final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long IMPORT_PAUSE_MS = 200;
     private static final long SCRUB_EVERY_MS = 2000;
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final Replicas.Shared shared;
     private final int id;
     private final Consumer<CorruptException> onCorrupt;
@@ -36,16 +36,16 @@ final class Replica {
     private final Disposal disposal;
 
     /** Null while it is being loaded. */
-    private @Nullable Service service;
+    private @Nullable StateMachine stateMachine;
 
     private @Nullable Voter voter;
     private @Nullable Import running;
-    private @Nullable Inheritance inheritance;
-    private @Nullable Testament testament;
+    private @Nullable ReplicaHandoff handoff;
+    private @Nullable HandoffState handoffState;
 
     /**
-     * Names this copy while it has yet to hold a seat. A replica that finds it in the switched move knows that the
-     * seat has promised nothing since its last host retired, which no disk could tell it.
+     * Names this copy while it has yet to hold an assignment. A replica that finds it in the switched move knows that the
+     * assignment has promised nothing since its last host retired, which no disk could tell it.
      */
     private long ticket;
 
@@ -56,16 +56,16 @@ final class Replica {
     private boolean copied;
     private boolean closed;
 
-    Replica(Lane lane, Replicas.Shared shared, int id, Consumer<CorruptException> onCorrupt) {
-        this.lane = lane;
+    Replica(Reactor reactor, Replicas.Shared shared, int id, Consumer<CorruptException> onCorrupt) {
+        this.reactor = reactor;
         this.shared = shared;
         this.id = id;
         this.onCorrupt = onCorrupt;
-        store = shared.storage().open(id, lane.loop(), onCorrupt);
-        export = new Export(lane, id, store, this::applyUpTo);
-        repair = new HistoryRepair(lane, shared.node(), id, store);
-        disposal = new Disposal(lane, shared.node(), store.log());
-        nextImportMs = lane.loop().nowMs();
+        store = shared.storage().open(id, reactor.loop(), onCorrupt);
+        export = new Export(reactor, id, store, this::applyUpTo);
+        repair = new HistoryRepair(reactor, shared.node(), id, store);
+        disposal = new Disposal(reactor, shared.node(), store.log());
+        nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         renewTicket();
     }
@@ -77,14 +77,14 @@ final class Replica {
 
     private void onLoaded(byte[] image) {
         guarded(() -> {
-            Service loaded = shared.services().create(lane, shard(), store.archive());
+            StateMachine loaded = shared.stateMachines().create(reactor, shard(), store.archive());
             if (image.length > 0) {
                 loaded.load(new Decoder(image));
             }
             while (store.log().nextWasCommitted()) {
                 Batch.apply(store.log().applyNext().batch(), loaded, null);
             }
-            service = loaded;
+            stateMachine = loaded;
             place();
         });
     }
@@ -92,7 +92,7 @@ final class Replica {
     /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
     private void applyUpTo(LogPosition committed) {
         ShardLog log = store.log();
-        Service loaded = requireNonNull(service);
+        StateMachine loaded = requireNonNull(stateMachine);
         if (log.applied().index() >= committed.index() || !log.has(committed) || (voter != null && voter.isLeader())) {
             return;
         }
@@ -105,20 +105,20 @@ final class Replica {
         place();
     }
 
-    /** Takes or gives up the seat, as the placement says. */
+    /** Takes or gives up the assignment, as the placement says. */
     void place() {
         Shard shard = shard();
-        int slot = shard.slotOf(shared.node());
-        if (voter != null && !voter.holds(shard, slot)) {
+        int replicaId = shard.replicaIdOf(shared.node());
+        if (voter != null && !voter.holds(shard, replicaId)) {
             export.leave(voter.retire());
             voter = null;
         }
-        if (service != null && slot != Shard.NO_SLOT) {
+        if (stateMachine != null && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
-                takeSeat(shard, slot);
+                takeAssignment(shard, replicaId);
             }
             if (voter != null) {
-                voter.resume(service);
+                voter.resume(stateMachine);
             }
         }
         if (!shard.involves(shared.node())) {
@@ -128,33 +128,33 @@ final class Replica {
         publish();
     }
 
-    private void takeSeat(Shard shard, int slot) {
+    private void takeAssignment(Shard shard, int replicaId) {
         Shard.Move move = shard.move();
         if (move != null && move.ticket() == ticket) {
             renewTicket();
             endImport();
-            String lastHost =
-                    requireNonNull(lane.view().placement().member(move.from())).address();
-            inheritance = new Inheritance(lane, shard, slot, lastHost, found -> onTestament(lastHost, found));
-            inheritance.start();
-        } else if (inheritance == null && (testament == null || running == null)) {
+            String lastHost = requireNonNull(reactor.view().placement().member(move.from()))
+                    .address();
+            handoff = new ReplicaHandoff(reactor, shard, replicaId, lastHost, found -> onHandoffState(lastHost, found));
+            handoff.start();
+        } else if (handoff == null && (handoffState == null || running == null)) {
             renewTicket();
-            voter = new Voter(lane, shared, this, store.log(), shard, slot);
-            if (testament != null) {
-                voter.inherit(testament);
+            voter = new Voter(reactor, shared, this, store.log(), shard, replicaId);
+            if (handoffState != null) {
+                voter.inherit(handoffState);
             }
-            testament = null;
+            handoffState = null;
         }
     }
 
     private void renewTicket() {
-        ticket = lane.loop().random().nextLong(1, Long.MAX_VALUE);
+        ticket = reactor.loop().random().nextLong(1, Long.MAX_VALUE);
     }
 
     /** The shard is short of a replica until this last copy ends, so it doesn't wait its turn. */
-    private void onTestament(String lastHost, @Nullable Testament found) {
-        inheritance = null;
-        testament = found;
+    private void onHandoffState(String lastHost, @Nullable HandoffState found) {
+        handoff = null;
+        handoffState = found;
         if (found != null && found.applied().index() > store.log().applied().index()) {
             startImport(lastHost);
         } else {
@@ -166,17 +166,17 @@ final class Replica {
         if (voter != null) {
             voter.tick();
         }
-        if (service != null) {
-            store.tick(service);
-            if (voter == null && shard().slotOf(shared.node()) != Shard.NO_SLOT) {
+        if (stateMachine != null) {
+            store.tick(stateMachine);
+            if (voter == null && shard().replicaIdOf(shared.node()) != Shard.NO_REPLICA_ID) {
                 place();
             } else if (voter == null && !copied && shard().isMovingTo(shared.node())) {
-                // Not from the slot that is moving, whose node may be dead.
-                int moving = requireNonNull(shard().move()).slot();
-                copyFrom((moving + 1 + lane.loop().random().nextInt(Shard.SLOTS - 1)) % Shard.SLOTS);
+                // Not from the replica that is moving, whose node may be dead.
+                int moving = requireNonNull(shard().move()).replicaId();
+                copyFrom((moving + 1 + reactor.loop().random().nextInt(Shard.REPLICAS - 1)) % Shard.REPLICAS);
             }
-            if (lane.loop().nowMs() >= nextScrubMs) {
-                nextScrubMs = lane.loop().nowMs() + SCRUB_EVERY_MS;
+            if (reactor.loop().nowMs() >= nextScrubMs) {
+                nextScrubMs = reactor.loop().nowMs() + SCRUB_EVERY_MS;
                 store.scrub();
             }
         } else {
@@ -187,42 +187,42 @@ final class Replica {
         publish();
     }
 
-    void onPeer(Decoder letter) {
+    void onPeer(Decoder message) {
         if (voter != null) {
-            voter.receive(letter);
+            voter.receive(message);
         }
     }
 
-    void onCall(Letter call, Consumer<Answer> reply) {
-        if (call.type() == Letter.Type.FETCH) {
-            export.serve(call.body(), service, reply);
+    void onCall(Message call, Consumer<Answer> reply) {
+        if (call.type() == Message.Type.FETCH) {
+            export.serve(call.body(), stateMachine, reply);
         } else if (voter == null) {
-            reply.accept(notHere(call, Shard.NO_SLOT));
+            reply.accept(notHere(call, Shard.NO_REPLICA_ID));
         } else {
             voter.onCall(call, reply);
         }
     }
 
-    static Answer notHere(Letter call, int leaderSlot) {
-        return call.type() == Letter.Type.FETCH
+    static Answer notHere(Message call, int leaderReplicaId) {
+        return call.type() == Message.Type.FETCH
                 ? Answer.unavailable("no such replica here")
-                : new Answer.NotLeader(leaderSlot);
+                : new Answer.NotLeader(leaderReplicaId);
     }
 
-    void copyFrom(int slot) {
+    void copyFrom(int replicaId) {
         if (running == null
-                && inheritance == null
-                && service != null
-                && lane.loop().nowMs() >= nextImportMs
+                && handoff == null
+                && stateMachine != null
+                && reactor.loop().nowMs() >= nextImportMs
                 && shared.imports().tryAcquire()) {
             holdsPermit = true;
-            startImport(lane.view().placement().address(id, slot));
+            startImport(reactor.view().placement().address(id, replicaId));
         }
     }
 
     private void startImport(String address) {
-        boolean paced = shard().slotOf(shared.node()) == Shard.NO_SLOT;
-        running = new Import(lane, id, address, store, copiedUpTo, paced, this::onImported);
+        boolean paced = shard().replicaIdOf(shared.node()) == Shard.NO_REPLICA_ID;
+        running = new Import(reactor, id, address, store, copiedUpTo, paced, this::onImported);
         running.start();
     }
 
@@ -238,7 +238,7 @@ final class Replica {
                 id,
                 store.log().applied().index(),
                 snapshot.applied().index());
-        service = null;
+        stateMachine = null;
         if (voter != null) {
             voter.pause();
         }
@@ -250,7 +250,7 @@ final class Replica {
             running.stop();
             copiedUpTo = running.copiedUpTo();
             running = null;
-            nextImportMs = lane.loop().nowMs() + IMPORT_PAUSE_MS;
+            nextImportMs = reactor.loop().nowMs() + IMPORT_PAUSE_MS;
             shared.imports().release(holdsPermit ? 1 : 0);
             holdsPermit = false;
         }
@@ -272,11 +272,11 @@ final class Replica {
     }
 
     private void endTakingOver() {
-        if (inheritance != null) {
-            inheritance.stop();
+        if (handoff != null) {
+            handoff.stop();
         }
-        inheritance = null;
-        testament = null;
+        handoff = null;
+        handoffState = null;
         endImport();
     }
 
@@ -286,7 +286,7 @@ final class Replica {
         if (voter != null) {
             voter.pause();
         }
-        service = null;
+        stateMachine = null;
         publish();
         closed = true;
         store.close();
@@ -295,39 +295,39 @@ final class Replica {
     void delete() {
         close();
         store.delete();
-        lane.view().replicas().remove(id);
+        reactor.view().replicas().remove(id);
     }
 
     @Nullable
     Inspection inspect() {
-        return service == null
+        return stateMachine == null
                 ? null
                 : new Inspection(
                         store.log().term(),
                         voter != null && voter.isLeader(),
                         voter != null && voter.holdsLease(),
                         store.log().applied(),
-                        service,
+                        stateMachine,
                         store.archive());
     }
 
     void publish() {
         if (!closed) {
-            lane.view()
+            reactor.view()
                     .replicas()
                     .put(
                             id,
-                            voter == null || service == null
-                                    ? new ReplicaStatus(id, stateWithoutSeat(), 0, false, lane.index(), ticket)
+                            voter == null || stateMachine == null
+                                    ? new ReplicaStatus(id, stateWithoutAssignment(), 0, false, reactor.index(), ticket)
                                     : voter.status());
         }
     }
 
-    private State stateWithoutSeat() {
+    private State stateWithoutAssignment() {
         if (repair.isHalted()) {
             return State.HALTED;
         }
-        if (service == null || shard().slotOf(shared.node()) != Shard.NO_SLOT) {
+        if (stateMachine == null || shard().replicaIdOf(shared.node()) != Shard.NO_REPLICA_ID) {
             return State.LOADING;
         }
         if (shard().isMovingTo(shared.node())) {
@@ -337,6 +337,6 @@ final class Replica {
     }
 
     private Shard shard() {
-        return lane.view().placement().shard(id);
+        return reactor.view().placement().shard(id);
     }
 }

@@ -14,12 +14,12 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.route.Letter;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.Storage;
 
-/** The replicas on one lane. It makes them as the placement says, deletes them once they are replaced, and hands them their letters. */
+/** The replicas on one reactor. It makes them as the placement says, deletes them once they are replaced, and hands them their messages. */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final long TICK_MS = 100;
@@ -34,24 +34,24 @@ public final class Replicas {
             String node,
             LossConsent lossConsent,
             Storage storage,
-            Service.Factory services,
+            StateMachine.Factory stateMachines,
             Semaphore imports,
             Departure departure) {}
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final Shared shared;
     private final Map<Integer, Replica> byShard = new ConcurrentHashMap<>();
     private final Set<Integer> reopening = new HashSet<>();
 
-    public Replicas(Lane lane, Shared shared) {
-        this.lane = lane;
+    public Replicas(Reactor reactor, Shared shared) {
+        this.reactor = reactor;
         this.shared = shared;
     }
 
     public void start() {
-        lane.loop().every(TICK_MS, () -> byShard.keySet().forEach(this::tick));
-        if (lane.index() == 0) {
-            lane.loop().every(SUMMARY_EVERY_MS, shared.storage::summarize);
+        reactor.loop().every(TICK_MS, () -> byShard.keySet().forEach(this::tick));
+        if (reactor.index() == 0) {
+            reactor.loop().every(SUMMARY_EVERY_MS, shared.storage::summarize);
         }
     }
 
@@ -71,7 +71,7 @@ public final class Replicas {
     public void place(int shard) {
         if (!byShard.containsKey(shard)
                 && !reopening.contains(shard)
-                && (lane.view().placement().shard(shard).involves(shared.node)
+                && (reactor.view().placement().shard(shard).involves(shared.node)
                         || shared.storage.unopened().contains(shard))) {
             open(shard, null);
         }
@@ -79,21 +79,21 @@ public final class Replicas {
     }
 
     private void open(int shard, @Nullable CorruptException damage) {
-        Replica replica = new Replica(lane, shared, shard, found -> reopen(shard, found));
+        Replica replica = new Replica(reactor, shared, shard, found -> reopen(shard, found));
         byShard.put(shard, replica);
         replica.load(damage);
     }
 
-    public void deliver(String from, Letter letter) {
-        if (letter.type() == Letter.Type.PEER) {
-            with(letter.target(), replica -> replica.onPeer(letter.body()));
+    public void deliver(String from, Message message) {
+        if (message.type() == Message.Type.PEER) {
+            with(message.target(), replica -> replica.onPeer(message.body()));
             return;
         }
-        Consumer<Answer> reply = lane.router().replyTo(from, letter.body());
-        if (byShard.containsKey(letter.target())) {
-            with(letter.target(), replica -> replica.onCall(letter, reply));
+        Consumer<Answer> reply = reactor.router().replyTo(from, message.body());
+        if (byShard.containsKey(message.target())) {
+            with(message.target(), replica -> replica.onCall(message, reply));
         } else {
-            reply.accept(Replica.notHere(letter, Shard.NO_SLOT));
+            reply.accept(Replica.notHere(message, Shard.NO_REPLICA_ID));
         }
     }
 
@@ -118,7 +118,7 @@ public final class Replicas {
                 setAside ? "is set aside, and a new one will be made from its peers" : "stops until that is repaired");
         reopening.add(shard);
         requireNonNull(byShard.remove(shard)).close();
-        shared.storage.reopen(shard, setAside, lane.loop(), () -> {
+        shared.storage.reopen(shard, setAside, reactor.loop(), () -> {
             reopening.remove(shard);
             open(shard, damage);
         });

@@ -24,7 +24,7 @@ import pay.tessaly.cluster.store.ShardLog;
  * excuse a peer, since an old disk may say that one is out which has long returned.
  */
 final class RestartRule {
-    /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this seat, on this disk */
+    /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk */
     record Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) implements Encodable {
         @Override
         public void write(Encoder out) {
@@ -42,22 +42,22 @@ final class RestartRule {
 
     private final ShardLog log;
     private final long nonce;
-    private final int seat;
+    private final int assignment;
     private final Map<Integer, Report> reports = new TreeMap<>();
     private @Nullable LogPosition floor;
     private boolean reached;
     private boolean halted;
     private boolean movingIn;
-    private int abandoned = Shard.NO_SLOT;
+    private int abandoned = Shard.NO_REPLICA_ID;
 
-    /** @param seat a number for the slot and its epoch, above 0 */
-    RestartRule(ShardLog log, long nonce, int seat) {
+    /** @param assignment a number for the replica and its epoch, above 0 */
+    RestartRule(ShardLog log, long nonce, int assignment) {
         this.log = log;
         this.nonce = nonce;
-        this.seat = seat;
+        this.assignment = assignment;
     }
 
-    /** The log holds all that the slot's last host had promised, so there is nothing to ask. */
+    /** The log holds all that the replica's last host had promised, so there is nothing to ask. */
     void waive() {
         floor = log.last();
     }
@@ -71,7 +71,7 @@ final class RestartRule {
     }
 
     private boolean isDamaged() {
-        return !hasReachedFloor() && (log.filledSeat() != seat || !isLossCovered());
+        return !hasReachedFloor() && (log.filledAssignment() != assignment || !isLossCovered());
     }
 
     /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
@@ -82,12 +82,12 @@ final class RestartRule {
     }
 
     /** @param mayHaveLostData false while the cluster is being founded, or if the operator has accepted a loss */
-    void onReport(int slot, Report report, boolean mayHaveLostData) {
+    void onReport(int replicaId, Report report, boolean mayHaveLostData) {
         if (report.nonce != nonce || hasReachedFloor()) {
             return;
         }
-        reports.put(slot, report);
-        abandoned = slot == abandoned ? Shard.NO_SLOT : abandoned;
+        reports.put(replicaId, report);
+        abandoned = replicaId == abandoned ? Shard.NO_REPLICA_ID : abandoned;
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
@@ -129,21 +129,21 @@ final class RestartRule {
     }
 
     /**
-     * The seat's old host may be running on, and saying that a peer is out. If a new host helped to bring that peer back,
+     * The assignment's old host may be running on, and saying that a peer is out. If a new host helped to bring that peer back,
      * a third replica whose old disk had forgotten the move would believe the old host.
      */
     private boolean mustWaitForOthersToBeIn() {
         return movingIn
-                && log.filledSeat() != seat
-                && abandoned == Shard.NO_SLOT
+                && log.filledAssignment() != assignment
+                && abandoned == Shard.NO_REPLICA_ID
                 && reports.values().stream().anyMatch(report -> peers().anyMatch(report.mark::excludes));
     }
 
     private IntStream peers() {
-        return IntStream.range(0, Shard.SLOTS).filter(other -> other != seat % Shard.SLOTS);
+        return IntStream.range(0, Shard.REPLICAS).filter(other -> other != assignment % Shard.REPLICAS);
     }
 
-    /** Whether a move to this seat has yet to be cleared. Once it is, the seat has been filled, even if this disk forgot. */
+    /** Whether a move to this assignment has yet to be cleared. Once it is, the assignment has been filled, even if this disk forgot. */
     void setMovingIn(boolean moving) {
         movingIn = moving;
     }
@@ -165,9 +165,9 @@ final class RestartRule {
                 && report.mark.inherited().isBefore(log.applied());
     }
 
-    /** The slot has moved, so its old host's word no longer counts. */
-    void forget(int slot) {
-        reports.remove(slot);
+    /** The replica has moved, so its old host's word no longer counts. */
+    void forget(int replicaId) {
+        reports.remove(replicaId);
     }
 
     boolean mayStart() {
@@ -181,7 +181,7 @@ final class RestartRule {
     boolean hasReachedFloor() {
         if (!reached && floor != null && !log.last().isBefore(floor)) {
             reached = true;
-            log.markFilled(seat);
+            log.markFilled(assignment);
         }
         return reached;
     }

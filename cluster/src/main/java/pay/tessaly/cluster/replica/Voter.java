@@ -18,17 +18,17 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.route.Letter;
 import pay.tessaly.cluster.route.Malformed;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.View;
-import pay.tessaly.cluster.service.Lane;
-import pay.tessaly.cluster.service.Service;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** A replica in its seat: one slot of the group, under one epoch. */
+/** A replica in its assignment: one replica of the group, under one epoch. */
 final class Voter implements Consensus.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
@@ -40,98 +40,100 @@ final class Voter implements Consensus.Owner {
     /** A replica whose log was damaged says so until it has heard that a peer has the rest, so a first halt may pass. */
     private static final int REPORTS_TO_CONFIRM_HALT = 6;
 
-    private final Lane lane;
+    private final Reactor reactor;
     private final Replicas.Shared shared;
     private final Replica replica;
     private final ShardLog log;
     private final int shardId;
-    private final int slot;
+    private final int replicaId;
     private final int epoch;
     private final RestartRule rule;
-    private final HandOver handOver;
+    private final LeadershipTransfer handOver;
     private final PeerLink peers;
     private final QuorumKeeper quorum;
     private final boolean acceptsLoss;
     private long reportsWhileHalted;
-    private @Nullable Service service;
+    private @Nullable StateMachine stateMachine;
     private @Nullable Consensus consensus;
-    private @Nullable Leadership leadership;
+    private @Nullable ProposalBatcher batcher;
     private long ledMs;
     private long excludedUntilMs;
     private ForcedStart.@Nullable Order lastOrder;
     private long orderedMs;
 
-    /** The slot that an operator has given up, until it is out or answers. */
-    private int abandoned = Shard.NO_SLOT;
+    /** The replica that an operator has given up, until it is out or answers. */
+    private int abandoned = Shard.NO_REPLICA_ID;
 
     /** The mark that was in force then, if it kept out the only peer that is left. */
     private QuorumMark overruled = QuorumMark.ALL_IN;
 
-    Voter(Lane lane, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int slot) {
-        this.lane = lane;
+    Voter(Reactor reactor, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int replicaId) {
+        this.reactor = reactor;
         this.shared = shared;
         this.replica = replica;
         this.log = log;
         this.shardId = shard.id();
-        this.slot = slot;
-        handOver = new HandOver(lane, shared.departure(), shardId, slot);
-        epoch = shard.seats().get(slot).epoch();
+        this.replicaId = replicaId;
+        handOver = new LeadershipTransfer(reactor, shared.departure(), shardId, replicaId);
+        epoch = shard.assignments().get(replicaId).epoch();
         acceptsLoss = shared.lossConsent().take(shardId);
-        rule = new RestartRule(log, lane.loop().random().nextLong(), shard.seatNumber(slot));
-        peers = new PeerLink(lane, log, shardId, slot, epoch, this::onMoved);
-        quorum = new QuorumKeeper(lane.loop(), log, slot);
+        rule = new RestartRule(log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId));
+        peers = new PeerLink(reactor, log, shardId, replicaId, epoch, this::onMoved);
+        quorum = new QuorumKeeper(reactor.loop(), log, replicaId);
         lastOrder = shared.lossConsent().forcedStart().latest();
-        ledMs = lane.loop().nowMs();
+        ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
     }
 
-    /** Takes the seat over from its last host. It must come before {@link #resume}. */
-    void inherit(Testament testament) {
-        if (testament.slot() == slot && testament.epoch() + 1 == epoch && testament.bequeathTo(log)) {
+    /** Takes the assignment over from its last host. It must come before {@link #resume}. */
+    void inherit(HandoffState handoffState) {
+        if (handoffState.replicaId() == replicaId
+                && handoffState.epoch() + 1 == epoch
+                && handoffState.bequeathTo(log)) {
             rule.waive();
         }
     }
 
-    /** Gives up the seat for good. One that may lack what it once acknowledged leaves no testament. */
+    /** Gives up the assignment for good. One that may lack what it once acknowledged leaves no handoff state. */
     @Nullable
-    Testament retire() {
+    HandoffState retire() {
         pause();
-        return rule.hasReachedFloor() ? Testament.of(slot, epoch, log) : null;
+        return rule.hasReachedFloor() ? HandoffState.of(replicaId, epoch, log) : null;
     }
 
-    boolean holds(Shard shard, int slotNow) {
-        return slotNow == slot && shard.seats().get(slot).epoch() == epoch;
+    boolean holds(Shard shard, int replicaIdNow) {
+        return replicaIdNow == replicaId && shard.assignments().get(replicaId).epoch() == epoch;
     }
 
-    /** Goes on with this service, and with the epochs of the current placement. */
-    void resume(Service current) {
-        service = current;
-        for (int each = 0; each < Shard.SLOTS; each++) {
-            peers.learnEpoch(each, shard().seats().get(each).epoch());
+    /** Goes on with this state machine, and with the epochs of the current placement. */
+    void resume(StateMachine current) {
+        stateMachine = current;
+        for (int each = 0; each < Shard.REPLICAS; each++) {
+            peers.learnEpoch(each, shard().assignments().get(each).epoch());
         }
         startIfAllowed();
     }
 
     /** Takes no part in consensus until it is resumed. */
     void pause() {
-        endLeadership(Shard.NO_SLOT);
+        endBatcher(Shard.NO_REPLICA_ID);
         if (consensus != null) {
             consensus.stop();
         }
         consensus = null;
-        service = null;
-        lane.view().witness(shardId, View.NOT_WITNESSED);
+        stateMachine = null;
+        reactor.view().witness(shardId, View.NOT_WITNESSED);
     }
 
     private void startIfAllowed() {
-        if (consensus == null && service != null && rule.mayStart() && !peers.isReplaced()) {
-            consensus = new Consensus(slot, lane.loop(), log, this);
+        if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced()) {
+            consensus = new Consensus(replicaId, reactor.loop(), log, this);
             consensus.start();
         }
     }
 
-    private void onMoved(int movedSlot) {
-        rule.forget(movedSlot);
+    private void onMoved(int movedReplicaId) {
+        rule.forget(movedReplicaId);
         if (peers.isReplaced()) {
             pause();
         }
@@ -143,39 +145,39 @@ final class Voter implements Consensus.Owner {
             peers.broadcast(Kind.PROBE, out -> out.number(rule.nonce()));
         }
         if (hasLeader()) {
-            ledMs = lane.loop().nowMs();
+            ledMs = reactor.loop().nowMs();
         }
         if (shared.departure().hasBegun()) {
             prepareToStop();
         }
-        if (leadership != null && consensus != null) {
-            leadership.tick();
-            considerMarking(leadership, consensus);
-            considerHandingOver(leadership, consensus);
-        } else if (shared.departure().hasBegun() && slot == shard().preferred()) {
+        if (batcher != null && consensus != null) {
+            batcher.tick();
+            considerMarking(batcher, consensus);
+            considerHandingOver(batcher, consensus);
+        } else if (shared.departure().hasBegun() && replicaId == shard().preferred()) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
     }
 
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
-        if (!hasMarks() || consensus == null || lane.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(slot)) {
+        if (!hasMarks() || consensus == null || reactor.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(replicaId)) {
             shared.departure().release(shardId);
         }
-        if (hasMarks() && leadership == null) {
+        if (hasMarks() && batcher == null) {
             peers.broadcast(Kind.STOPPING, _ -> {});
         }
     }
 
     private boolean mayStop(int stopping) {
-        return leadership != null && consensus != null && quorum.mayStop(stopping, consensus, shard());
+        return batcher != null && consensus != null && quorum.mayStop(stopping, consensus, shard());
     }
 
-    private void considerMarking(Leadership current, Consensus group) {
-        if (abandoned != Shard.NO_SLOT
+    private void considerMarking(ProposalBatcher current, Consensus group) {
+        if (abandoned != Shard.NO_REPLICA_ID
                 && (log.mark().excludes(abandoned) || group.hasAnsweredSince(abandoned, orderedMs))) {
-            abandoned = Shard.NO_SLOT;
-        } else if (abandoned != Shard.NO_SLOT) {
+            abandoned = Shard.NO_REPLICA_ID;
+        } else if (abandoned != Shard.NO_REPLICA_ID) {
             quorum.hurry();
         }
         QuorumMark next = hasMarks() && !current.isMarking() ? quorum.next(group, shard()) : null;
@@ -184,15 +186,15 @@ final class Voter implements Consensus.Owner {
             current.mark(next);
         }
         if (!log.mark().isAllIn()) {
-            peers.send(log.mark().slot(), Kind.EXCLUDED, _ -> {});
+            peers.send(log.mark().replicaId(), Kind.EXCLUDED, _ -> {});
         }
     }
 
     private void announce(QuorumMark next) {
         if (next.stage() == QuorumMark.Stage.LEAVING) {
-            LOG.info("shard {} takes {} out of its quorums until it answers", shardId, shard().node(next.slot()));
+            LOG.info("shard {} takes {} out of its quorums until it answers", shardId, shard().node(next.replicaId()));
         } else if (next.stage() == QuorumMark.Stage.RETURNING) {
-            LOG.info("shard {} takes {} back into its quorums", shardId, shard().node(next.slot()));
+            LOG.info("shard {} takes {} back into its quorums", shardId, shard().node(next.replicaId()));
         }
     }
 
@@ -202,59 +204,59 @@ final class Voter implements Consensus.Owner {
             return;
         }
         lastOrder = order;
-        int gone = shard().slotOf(order.withoutNode);
-        if (gone != Shard.NO_SLOT && gone != slot && !hasLeader()) {
+        int gone = shard().replicaIdOf(order.withoutNode);
+        if (gone != Shard.NO_REPLICA_ID && gone != replicaId && !hasLeader()) {
             LOG.warn("shard {} goes on without {}, on an operator's word", shardId, order.withoutNode);
             abandoned = gone;
-            orderedMs = lane.loop().nowMs();
+            orderedMs = reactor.loop().nowMs();
             rule.abandon(gone);
             overruled = log.mark().excludes(gone) ? QuorumMark.ALL_IN : log.mark();
         }
     }
 
-    private void considerHandingOver(Leadership current, Consensus group) {
+    private void considerHandingOver(ProposalBatcher current, Consensus group) {
         int successor = handOver.successor(group, current.isBusy());
-        if (successor != Shard.NO_SLOT) {
+        if (successor != Shard.NO_REPLICA_ID) {
             current.windDown(() -> {
-                endLeadership(successor);
+                endBatcher(successor);
                 group.handOver(successor);
             });
         }
     }
 
-    void onCall(Letter call, Consumer<Answer> reply) {
-        if (leadership == null) {
-            reply.accept(new Answer.NotLeader(consensus == null ? Shard.NO_SLOT : consensus.leader()));
-        } else if (call.type() == Letter.Type.WRITE) {
-            leadership.write(call.body(), reply);
+    void onCall(Message call, Consumer<Answer> reply) {
+        if (batcher == null) {
+            reply.accept(new Answer.NotLeader(consensus == null ? Shard.NO_REPLICA_ID : consensus.leader()));
+        } else if (call.type() == Message.Type.WRITE) {
+            batcher.write(call.body(), reply);
         } else {
-            leadership.read(call.body(), reply);
+            batcher.read(call.body(), reply);
         }
     }
 
-    void receive(Decoder letter) {
-        int from = peers.open(letter);
-        if (from == Shard.NO_SLOT) {
+    void receive(Decoder message) {
+        int from = peers.open(message);
+        if (from == Shard.NO_REPLICA_ID) {
             return;
         }
-        switch (letter.choice(Kind.ALL)) {
+        switch (message.choice(Kind.ALL)) {
             case RAFT -> {
                 if (consensus != null) {
-                    consensus.receive(from, letter);
+                    consensus.receive(from, message);
                 }
             }
             case PROBE -> {
-                long nonce = letter.number();
+                long nonce = message.number();
                 log.whenDurable(() -> peers.send(from, Kind.REPORT, rule.report(nonce)));
             }
-            case REPORT -> onReport(from, RestartRule.Report.read(letter));
+            case REPORT -> onReport(from, RestartRule.Report.read(message));
             case LEAVING -> handOver.postponeHandBack();
             case STOPPING -> {
                 if (mayStop(from)) {
                     peers.send(from, Kind.MAY_STOP, _ -> {});
                 }
             }
-            case EXCLUDED -> excludedUntilMs = lane.loop().nowMs() + EXCLUDED_MS;
+            case EXCLUDED -> excludedUntilMs = reactor.loop().nowMs() + EXCLUDED_MS;
             case MAY_STOP -> {
                 if (shared.departure().hasBegun()) {
                     shared.departure().release(shardId);
@@ -269,14 +271,14 @@ final class Voter implements Consensus.Owner {
                     "shard " + shardId + " went on without this replica, and without its last entries");
         }
         Shard.Move move = shard().move();
-        rule.setMovingIn(move != null && move.slot() == slot);
-        rule.onReport(from, report, lane.view().placement().isFounded() && !acceptsLoss);
+        rule.setMovingIn(move != null && move.replicaId() == replicaId);
+        rule.onReport(from, report, reactor.view().placement().isFounded() && !acceptsLoss);
         reportsWhileHalted = rule.isHalted() ? reportsWhileHalted + 1 : 0;
         if (reportsWhileHalted == REPORTS_TO_CONFIRM_HALT) {
             LOG.error("""
                     shard {} is halted: two of its replicas ({}) have lost their data, so the third may lack acknowledged writes. \
                     Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
-                    to go on from what is left, and then reconcile""", shardId, shard().seats(), shared.lossConsent().name());
+                    to go on from what is left, and then reconcile""", shardId, shard().assignments(), shared.lossConsent().name());
         }
         startIfAllowed();
     }
@@ -297,16 +299,16 @@ final class Voter implements Consensus.Owner {
 
     private void applyGuarded(LogItem committed) {
         replica.guarded(() -> {
-            Service current = requireNonNull(service);
-            if (leadership != null) {
-                leadership.apply(committed, current);
+            StateMachine current = requireNonNull(stateMachine);
+            if (batcher != null) {
+                batcher.apply(committed, current);
                 return;
             }
             Batch.apply(committed.batch(), current, null);
             if (isLeader() && committed.position().term() == log.term()) {
                 handOver.postponeHandBack();
-                leadership = new Leadership(
-                        lane.loop(), requireNonNull(consensus), shared.storage(), current, replica::guarded);
+                batcher = new ProposalBatcher(
+                        reactor.loop(), requireNonNull(consensus), shared.storage(), current, replica::guarded);
                 replica.publish();
             }
         });
@@ -315,23 +317,23 @@ final class Voter implements Consensus.Owner {
     @Override
     public void leaderChanged() {
         int leader = requireNonNull(consensus).leader();
-        lane.view().witness(shardId, leader);
-        if (leader != slot) {
-            endLeadership(leader);
+        reactor.view().witness(shardId, leader);
+        if (leader != replicaId) {
+            endBatcher(leader);
         }
     }
 
-    private void endLeadership(int nextLeader) {
-        Leadership ending = leadership;
-        leadership = null;
+    private void endBatcher(int nextLeader) {
+        ProposalBatcher ending = batcher;
+        batcher = null;
         if (ending != null) {
             ending.end(nextLeader);
         }
     }
 
     @Override
-    public void fellBehind(int leaderSlot) {
-        replica.copyFrom(leaderSlot);
+    public void fellBehind(int leaderReplicaId) {
+        replica.copyFrom(leaderReplicaId);
     }
 
     @Override
@@ -340,9 +342,9 @@ final class Voter implements Consensus.Owner {
     }
 
     @Override
-    public boolean counts(int anySlot) {
+    public boolean counts(int anyReplicaId) {
         QuorumMark mark = log.mark();
-        return !mark.excludes(anySlot) || mark.isOfSameAbsence(overruled);
+        return !mark.excludes(anyReplicaId) || mark.isOfSameAbsence(overruled);
     }
 
     @Override
@@ -355,15 +357,15 @@ final class Voter implements Consensus.Owner {
     }
 
     private boolean hasLeader() {
-        return consensus != null && consensus.leader() != Shard.NO_SLOT;
+        return consensus != null && consensus.leader() != Shard.NO_REPLICA_ID;
     }
 
     private boolean hasMarks() {
-        return lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
     }
 
     boolean holdsLease() {
-        return leadership != null && leadership.holdsLease();
+        return batcher != null && batcher.holdsLease();
     }
 
     ReplicaStatus status() {
@@ -372,16 +374,16 @@ final class Voter implements Consensus.Owner {
             state = State.RETIRED;
         } else if (consensus == null) {
             state = rule.isHalted() ? State.HALTED : State.WAITING_FOR_PEERS;
-        } else if (!hasLeader() && lane.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+        } else if (!hasLeader() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             state = State.NO_LEADER;
         } else {
-            boolean isIn = counts(slot) && lane.loop().nowMs() >= excludedUntilMs;
+            boolean isIn = counts(replicaId) && reactor.loop().nowMs() >= excludedUntilMs;
             state = rule.hasReachedFloor() && consensus.isCurrent() && isIn ? State.CURRENT : State.CATCHING_UP;
         }
-        return new ReplicaStatus(shardId, state, epoch, isLeader(), lane.index(), 0);
+        return new ReplicaStatus(shardId, state, epoch, isLeader(), reactor.index(), 0);
     }
 
     private Shard shard() {
-        return lane.view().placement().shard(shardId);
+        return reactor.view().placement().shard(shardId);
     }
 }

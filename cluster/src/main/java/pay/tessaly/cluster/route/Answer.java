@@ -23,7 +23,7 @@ public sealed interface Answer extends Encodable {
     record Unknown() implements Answer {}
 
     /** Also changed nothing. The router tries elsewhere, so its callers never see this. */
-    record NotLeader(int leaderSlot) implements Answer {}
+    record NotLeader(int leaderReplicaId) implements Answer {}
 
     static Answer ok(Encodable body) {
         return new Ok(body.toBytes());
@@ -44,7 +44,7 @@ public sealed interface Answer extends Encodable {
             case Refused(boolean overloaded, String detail) ->
                 out.number(1).flag(overloaded).text(detail);
             case Unknown() -> out.number(2);
-            case NotLeader(int leaderSlot) -> out.number(3).number(leaderSlot + 1);
+            case NotLeader(int leaderReplicaId) -> out.number(3).number(leaderReplicaId + 1);
         }
     }
 

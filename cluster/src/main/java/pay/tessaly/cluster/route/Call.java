@@ -7,7 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 /** A request that a {@link Router} has yet to answer. */
 final class Call {
     final long id;
-    final Letter.Type type;
+    final Message.Type type;
     final Circuit circuit;
     final byte[] body;
     final long holdMs;
@@ -19,8 +19,8 @@ final class Call {
     /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */
     int undecided;
 
-    /** Where its last copy went, or {@link Shard#NO_SLOT} if none is awaited. */
-    int slot = Shard.NO_SLOT;
+    /** Where its last copy went, or {@link Shard#NO_REPLICA_ID} if none is awaited. */
+    int replicaId = Shard.NO_REPLICA_ID;
 
     String address = "";
     long overdueAtMs;
@@ -33,7 +33,7 @@ final class Call {
 
     Call(
             long id,
-            Letter.Type type,
+            Message.Type type,
             Circuit circuit,
             byte[] body,
             long holdMs,

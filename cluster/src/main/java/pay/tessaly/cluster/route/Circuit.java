@@ -5,7 +5,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * One lane's circuit breaker for one shard. It opens when the shard falls silent, or no leader can be found. Calls then
+ * One reactor's circuit breaker for one shard. It opens when the shard falls silent, or no leader can be found. Calls then
  * wait at the sender, and one at a time goes as a probe, ever more rarely. Any answer of substance closes it.
  *
  * <p>So a shard that is overloaded or electing gets less traffic than a healthy one, however many calls wait for it.
@@ -26,7 +26,7 @@ final class Circuit {
     private boolean open;
     private long failingSinceMs;
     private long nextProbeMs;
-    private int slot;
+    private int replicaId;
     private int knownLeader;
     private boolean redirected;
 
@@ -49,7 +49,7 @@ final class Circuit {
 
     void countAnswer(Call call, boolean carriedOut) {
         answers++;
-        if (carriedOut && call.type == Letter.Type.WRITE) {
+        if (carriedOut && call.type == Message.Type.WRITE) {
             newestWriteAnswered = Math.max(newestWriteAnswered, call.id);
         } else if (carriedOut) {
             newestReadAnswered = Math.max(newestReadAnswered, call.id);
@@ -58,11 +58,11 @@ final class Circuit {
 
     /** Whether a like call that left later has been carried out. Then this one was lost, and isn't merely queued. */
     boolean hasOvertaken(Call call) {
-        return (call.type == Letter.Type.WRITE ? newestWriteAnswered : newestReadAnswered) >= call.firstLaterId;
+        return (call.type == Message.Type.WRITE ? newestWriteAnswered : newestReadAnswered) >= call.firstLaterId;
     }
 
-    void openOnSilence(int silentSlot, long silentForMs) {
-        open(loop.nowMs() - silentForMs, after(silentSlot));
+    void openOnSilence(int silentReplicaId, long silentForMs) {
+        open(loop.nowMs() - silentForMs, after(silentReplicaId));
         nextProbeMs = loop.nowMs();
     }
 
@@ -71,10 +71,10 @@ final class Circuit {
         nextProbeMs = loop.nowMs() + pauseMs();
     }
 
-    private void open(long sinceMs, int firstSlot) {
+    private void open(long sinceMs, int firstReplicaId) {
         open = true;
         failingSinceMs = sinceMs;
-        slot = Math.max(0, firstSlot);
+        replicaId = Math.max(0, firstReplicaId);
         knownLeader = view.liveLeader(shard);
         unanswered = null;
     }
@@ -87,7 +87,7 @@ final class Circuit {
     /** News of another leader ends the pause. */
     boolean isProbeDue() {
         int leader = view.liveLeader(shard);
-        if ((leader != knownLeader && leader != Shard.NO_SLOT) || loop.nowMs() - nextProbeMs > FORGET_MS) {
+        if ((leader != knownLeader && leader != Shard.NO_REPLICA_ID) || loop.nowMs() - nextProbeMs > FORGET_MS) {
             open(loop.nowMs(), view.target(shard));
             nextProbeMs = loop.nowMs();
         }
@@ -100,26 +100,29 @@ final class Circuit {
         return unanswered != null && unanswered.isHeld();
     }
 
-    /** Makes this call the probe, and returns the slot to send it to. */
+    /** Makes this call the probe, and returns the replica to send it to. */
     int probeWith(Call call) {
-        slot = view.isWitnessed(shard) ? view.target(shard) : unanswered == null ? slot : after(slot);
+        replicaId = view.isWitnessed(shard) ? view.target(shard) : unanswered == null ? replicaId : after(replicaId);
         unanswered = call;
         redirected = false;
         nextProbeMs = loop.nowMs() + Math.max(PROBE_TIMEOUT_MS, pauseMs());
-        return slot;
+        return replicaId;
     }
 
-    int probedSlot() {
-        return slot;
+    int probedReplicaId() {
+        return replicaId;
     }
 
     /** A replica has said that it doesn't lead. Returns whether the probe should go on at once to the one that it names. */
-    boolean onRedirect(Call call, int leaderSlot) {
+    boolean onRedirect(Call call, int leaderReplicaId) {
         if (call != unanswered) {
             return false;
         }
-        boolean follows = !redirected && leaderSlot != Shard.NO_SLOT && leaderSlot != slot && !view.isWitnessed(shard);
-        slot = leaderSlot == Shard.NO_SLOT ? after(slot) : leaderSlot;
+        boolean follows = !redirected
+                && leaderReplicaId != Shard.NO_REPLICA_ID
+                && leaderReplicaId != replicaId
+                && !view.isWitnessed(shard);
+        replicaId = leaderReplicaId == Shard.NO_REPLICA_ID ? after(replicaId) : leaderReplicaId;
         redirected = true;
         if (!follows) {
             unanswered = null;
@@ -129,7 +132,7 @@ final class Circuit {
     }
 
     int after(int tried) {
-        return (tried + 1) % view.placement().shard(shard).seats().size();
+        return (tried + 1) % view.placement().shard(shard).assignments().size();
     }
 
     private long pauseMs() {

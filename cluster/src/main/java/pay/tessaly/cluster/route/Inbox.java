@@ -8,8 +8,8 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * The order in which one lane takes its letters. Those that keep the cluster together are delivered at once. Requests
- * get the lane a slice at a time, and between slices it sees to its sockets and timers. So no backlog of requests
+ * The order in which one reactor takes its messages. Those that keep the cluster together are delivered at once. Requests
+ * get the reactor a slice at a time, and between slices it sees to its sockets and timers. So no backlog of requests
  * delays a heartbeat or a vote, and an overloaded shard keeps its leader.
  */
 public final class Inbox {
@@ -23,42 +23,42 @@ public final class Inbox {
 
     private static final class Packet {
         final String from;
-        final List<Letter> letters;
+        final List<Message> messages;
         final long arrivedMs;
         int next;
 
-        Packet(String from, List<Letter> letters, long arrivedMs) {
+        Packet(String from, List<Message> messages, long arrivedMs) {
             this.from = from;
-            this.letters = letters;
+            this.messages = messages;
             this.arrivedMs = arrivedMs;
         }
     }
 
     private final Loop loop;
     private final Router router;
-    private final BiConsumer<String, Letter> recipient;
+    private final BiConsumer<String, Message> recipient;
     private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
     private long spentMs;
     private boolean yielding;
 
-    public Inbox(Loop loop, Router router, BiConsumer<String, Letter> recipient) {
+    public Inbox(Loop loop, Router router, BiConsumer<String, Message> recipient) {
         this.loop = loop;
         this.router = router;
         this.recipient = recipient;
     }
 
-    /** Takes the letters of one packet, on the lane. */
-    public void accept(String from, List<Letter> letters) {
+    /** Takes the messages of one packet, on the reactor. */
+    public void accept(String from, List<Message> messages) {
         boolean hasRequests = false;
-        for (Letter letter : letters) {
-            if (isRequest(letter)) {
+        for (Message message : messages) {
+            if (isRequest(message)) {
                 hasRequests = true;
             } else {
-                deliver(from, letter, false);
+                deliver(from, message, false);
             }
         }
         if (hasRequests) {
-            backlog.add(new Packet(from, letters, loop.nowMs()));
+            backlog.add(new Packet(from, messages, loop.nowMs()));
             if (!yielding) {
                 serve();
             }
@@ -66,9 +66,9 @@ public final class Inbox {
     }
 
     /** Calls to the directory are mostly heartbeats, and few. A node whose heartbeats queued would be taken for dead. */
-    private static boolean isRequest(Letter letter) {
-        return (letter.type() == Letter.Type.WRITE || letter.type() == Letter.Type.READ)
-                && letter.target() != Shard.DIRECTORY_ID;
+    private static boolean isRequest(Message message) {
+        return (message.type() == Message.Type.WRITE || message.type() == Message.Type.READ)
+                && message.target() != Shard.DIRECTORY_ID;
     }
 
     private void serve() {
@@ -92,28 +92,28 @@ public final class Inbox {
 
     private void serveSome(Packet packet, long nowMs) {
         boolean late = nowMs - packet.arrivedMs > MAX_WAIT_MS;
-        for (int left = REQUESTS_PER_CLOCK_READ; left > 0 && packet.next < packet.letters.size(); packet.next++) {
-            Letter letter = packet.letters.get(packet.next);
-            if (isRequest(letter)) {
-                deliver(packet.from, letter, late);
+        for (int left = REQUESTS_PER_CLOCK_READ; left > 0 && packet.next < packet.messages.size(); packet.next++) {
+            Message message = packet.messages.get(packet.next);
+            if (isRequest(message)) {
+                deliver(packet.from, message, late);
                 left--;
             }
         }
-        if (packet.next == packet.letters.size()) {
+        if (packet.next == packet.messages.size()) {
             backlog.remove();
         }
     }
 
-    /** A letter is decoded before it changes anything, so dropping a bad one is like losing it, which every sender survives. */
-    private void deliver(String from, Letter letter, boolean late) {
+    /** A message is decoded before it changes anything, so dropping a bad one is like losing it, which every sender survives. */
+    private void deliver(String from, Message message, boolean late) {
         try {
             if (late) {
-                router.replyTo(from, letter.body()).accept(TOO_LATE);
+                router.replyTo(from, message.body()).accept(TOO_LATE);
             } else {
-                recipient.accept(from, letter);
+                recipient.accept(from, message);
             }
         } catch (MalformedException wrong) {
-            Malformed.dropped("a letter from " + from, wrong);
+            Malformed.dropped("a message from " + from, wrong);
         }
     }
 }

@@ -14,8 +14,8 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * Calls a shard's leader from one lane, and follows it when it changes. Every command is idempotent, so a call may be
- * sent again while an earlier copy is still about. Each call is answered exactly once, later, on the lane.
+ * Calls a shard's leader from one reactor, and follows it when it changes. Every command is idempotent, so a call may be
+ * sent again while an earlier copy is still about. Each call is answered exactly once, later, on the reactor.
  *
  * <p>Lateness alone never repeats a call, since that would add load to a shard because it has too much. A call is sent
  * again if the leader has changed, if a later one has overtaken it, or as its {@link Circuit}'s probe.
@@ -33,9 +33,9 @@ public final class Router {
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;
 
-    private final int lane;
+    private final int reactor;
     private final Loop loop;
-    private final Mail mail;
+    private final MessageBatcher messageBatcher;
     private final View view;
     private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
@@ -47,17 +47,17 @@ public final class Router {
     private boolean sweeping;
     private boolean releasing;
 
-    public Router(int lane, Loop loop, Mail mail, View view) {
-        this.lane = lane;
+    public Router(int reactor, Loop loop, MessageBatcher messageBatcher, View view) {
+        this.reactor = reactor;
         this.loop = loop;
-        this.mail = mail;
+        this.messageBatcher = messageBatcher;
         this.view = view;
         nextId = loop.random().nextLong(1L << 55);
     }
 
     /** Commits a command. The answer holds what applying it gave. */
     public void write(int shard, Encodable command, Consumer<Answer> reply) {
-        admit(start(Letter.Type.WRITE, shard, command, 0, reply));
+        admit(start(Message.Type.WRITE, shard, command, 0, reply));
     }
 
     /**
@@ -65,22 +65,22 @@ public final class Router {
      * answer would be no promise, and becomes {@link Answer.Unknown}.
      */
     public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Consumer<Answer> reply) {
-        Call call = start(Letter.Type.WRITE, shard, command, 0, reply);
+        Call call = start(Message.Type.WRITE, shard, command, 0, reply);
         call.turnedDown = turnedDown;
         admit(call);
     }
 
     /** Asks a query that sees every write acknowledged before now. The shard may hold its answer for {@code holdMs}. */
     public void read(int shard, Encodable query, long holdMs, Consumer<Answer> reply) {
-        admit(start(Letter.Type.READ, shard, query, holdMs, reply));
+        admit(start(Message.Type.READ, shard, query, holdMs, reply));
     }
 
     /** Asks one replica, once. */
     public void fetch(int shard, String address, Encodable request, Consumer<Answer> reply) {
-        send(start(Letter.Type.FETCH, shard, request, 0, reply), address);
+        send(start(Message.Type.FETCH, shard, request, 0, reply), address);
     }
 
-    private Call start(Letter.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
+    private Call start(Message.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
         Circuit circuit = circuits.get(shard);
         if (circuit == null) {
             circuit = new Circuit(shard, loop, view);
@@ -104,13 +104,13 @@ public final class Router {
 
     /** Sends the call, unless it has to wait for a sweep. */
     private void route(Call call) {
-        int slot = view.target(call.shard());
-        if (slot == Shard.NO_SLOT) {
+        int replicaId = view.target(call.shard());
+        if (replicaId == Shard.NO_REPLICA_ID) {
             if (loop.nowMs() - leaderlessSinceMs.computeIfAbsent(call.shard(), _ -> loop.nowMs()) > LEADERLESS_MS) {
                 giveUp(call, noLeader(call));
             }
         } else if (!call.circuit.isOpen()) {
-            send(call, slot);
+            send(call, replicaId);
         } else if (call.circuit.isProbeDue()) {
             probe(call);
         }
@@ -119,15 +119,15 @@ public final class Router {
     private void probe(Call call) {
         if (call.isHeld() && call.circuit.mayBeHeld()) {
             // Only held reads are waiting, and no answer to them can be expected soon.
-            release(call.circuit, call.circuit.probedSlot());
+            release(call.circuit, call.circuit.probedReplicaId());
         } else {
             send(call, call.circuit.probeWith(call));
         }
     }
 
-    private void send(Call call, int slot) {
-        call.slot = slot;
-        send(call, view.placement().address(call.shard(), slot));
+    private void send(Call call, int replicaId) {
+        call.replicaId = replicaId;
+        send(call, view.placement().address(call.shard(), replicaId));
     }
 
     private void send(Call call, String address) {
@@ -137,26 +137,27 @@ public final class Router {
         call.overdueAtMs = loop.nowMs() + call.holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
-        mail.send(
+        messageBatcher.send(
                 address,
                 call.type,
                 call.shard(),
-                out -> out.number(lane).number(call.id).raw(call.body, 0, call.body.length));
+                out -> out.number(reactor).number(call.id).raw(call.body, 0, call.body.length));
     }
 
-    /** Reads the start of a call's letter, and gives the way to answer it. */
-    public Consumer<Answer> replyTo(String address, Decoder letter) {
-        int callerLane = letter.count();
-        long id = letter.number();
-        return answer -> mail.send(address, Letter.Type.ANSWER, callerLane, out -> answer.write(out.number(id)));
+    /** Reads the start of a call's message, and gives the way to answer it. */
+    public Consumer<Answer> replyTo(String address, Decoder message) {
+        int callerReactor = message.count();
+        long id = message.number();
+        return answer ->
+                messageBatcher.send(address, Message.Type.ANSWER, callerReactor, out -> answer.write(out.number(id)));
     }
 
-    public void onAnswer(String from, Decoder letter) {
-        Call call = calls.get(letter.number());
+    public void onAnswer(String from, Decoder message) {
+        Call call = calls.get(message.number());
         if (call == null) {
             return;
         }
-        Answer answer = Answer.read(letter);
+        Answer answer = Answer.read(message);
         switch (answer) {
             case Answer.Ok ok -> {
                 onServed(call, from, true);
@@ -172,28 +173,28 @@ public final class Router {
                 call.undecided--;
                 giveUp(call, answer);
             }
-            case Answer.Unknown _ -> call.slot = Shard.NO_SLOT;
-            case Answer.NotLeader(int leaderSlot) -> {
+            case Answer.Unknown _ -> call.replicaId = Shard.NO_REPLICA_ID;
+            case Answer.NotLeader(int leaderReplicaId) -> {
                 call.undecided--;
-                if (from.equals(call.address) && call.slot != Shard.NO_SLOT) {
-                    redirect(call, leaderSlot);
+                if (from.equals(call.address) && call.replicaId != Shard.NO_REPLICA_ID) {
+                    redirect(call, leaderReplicaId);
                 }
             }
         }
     }
 
     private void onServed(Call call, String from, boolean carriedOut) {
-        if (call.type != Letter.Type.FETCH) {
+        if (call.type != Message.Type.FETCH) {
             call.circuit.countAnswer(call, carriedOut);
             if (call.circuit.isOpen()) {
-                release(call.circuit, view.slotAt(call.shard(), from));
+                release(call.circuit, view.replicaIdAt(call.shard(), from));
             }
         }
     }
 
-    private void release(Circuit circuit, int leaderSlot) {
+    private void release(Circuit circuit, int leaderReplicaId) {
         circuit.close();
-        view.guess(circuit.shard, leaderSlot);
+        view.guess(circuit.shard, leaderReplicaId);
         if (!releasing) {
             releasing = true;
             loop.execute(() -> {
@@ -203,17 +204,17 @@ public final class Router {
         }
     }
 
-    private void redirect(Call call, int leaderSlot) {
-        int tried = call.slot;
+    private void redirect(Call call, int leaderReplicaId) {
+        int tried = call.replicaId;
         Circuit circuit = call.circuit;
-        call.slot = Shard.NO_SLOT;
+        call.replicaId = Shard.NO_REPLICA_ID;
         if (circuit.isOpen()) {
-            if (circuit.onRedirect(call, leaderSlot)) {
-                send(call, circuit.probedSlot());
+            if (circuit.onRedirect(call, leaderReplicaId)) {
+                send(call, circuit.probedReplicaId());
             }
             return;
         }
-        view.guess(call.shard(), leaderSlot == Shard.NO_SLOT ? circuit.after(tried) : leaderSlot);
+        view.guess(call.shard(), leaderReplicaId == Shard.NO_REPLICA_ID ? circuit.after(tried) : leaderReplicaId);
         if (call.sends <= QUICK_REDIRECTS && view.target(call.shard()) != tried) {
             route(call);
         } else {
@@ -233,13 +234,13 @@ public final class Router {
 
     private void sweep() {
         long nowMs = loop.nowMs();
-        leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_SLOT);
+        leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_REPLICA_ID);
         Map<Circuit, Call> probes = new LinkedHashMap<>();
         for (Call call : calls.values().toArray(new Call[0])) {
             if (nowMs >= call.deadlineMs) {
                 giveUp(call, noLeader(call));
-            } else if (call.type != Letter.Type.FETCH) {
-                if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_SLOT) {
+            } else if (call.type != Message.Type.FETCH) {
+                if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_REPLICA_ID) {
                     resendIfDue(call, nowMs);
                 } else {
                     probes.merge(call.circuit, call, Router::betterProbe);
@@ -259,7 +260,7 @@ public final class Router {
 
     private void resendIfDue(Call call, long nowMs) {
         Circuit circuit = call.circuit;
-        if (call.slot == Shard.NO_SLOT || call.slot != view.target(call.shard())) {
+        if (call.replicaId == Shard.NO_REPLICA_ID || call.replicaId != view.target(call.shard())) {
             route(call);
         } else if (nowMs >= call.overdueAtMs) {
             if (circuit.hasOvertaken(call)) {
@@ -268,14 +269,14 @@ public final class Router {
                 call.answersSeen = circuit.answers();
                 call.overdueAtMs = nowMs + Circuit.PROBE_TIMEOUT_MS;
             } else {
-                circuit.openOnSilence(call.slot, OVERDUE_MS);
+                circuit.openOnSilence(call.replicaId, OVERDUE_MS);
             }
         }
     }
 
     private void giveUp(Call call, Answer refusal) {
         calls.remove(call.id);
-        Answer answer = call.type == Letter.Type.WRITE && call.undecided > 0 ? new Answer.Unknown() : refusal;
+        Answer answer = call.type == Message.Type.WRITE && call.undecided > 0 ? new Answer.Unknown() : refusal;
         loop.execute(() -> call.reply.accept(answer));
     }
 

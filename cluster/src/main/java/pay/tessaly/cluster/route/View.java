@@ -14,7 +14,7 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 
-/** What one node knows of the cluster. All its lanes share it. Leaders are hints: a wrong one only costs a retry. */
+/** What one node knows of the cluster. All its reactors share it. Leaders are hints: a wrong one only costs a retry. */
 public final class View {
     public static final long NO_CLUSTER = 0;
 
@@ -55,30 +55,30 @@ public final class View {
                                 .toArray()));
     }
 
-    /** From this node's own replica: the slot that it follows, {@link Shard#NO_SLOT} or {@link #NOT_WITNESSED}. */
-    public void witness(int shard, int leaderSlot) {
-        requireNonNull(known).witnessed.set(shard, leaderSlot);
-        guess(shard, leaderSlot);
+    /** From this node's own replica: the replica that it follows, {@link Shard#NO_REPLICA_ID} or {@link #NOT_WITNESSED}. */
+    public void witness(int shard, int leaderReplicaId) {
+        requireNonNull(known).witnessed.set(shard, leaderReplicaId);
+        guess(shard, leaderReplicaId);
     }
 
-    void guess(int shard, int leaderSlot) {
-        if (leaderSlot >= 0) {
-            requireNonNull(known).guessed.set(shard, leaderSlot);
+    void guess(int shard, int leaderReplicaId) {
+        if (leaderReplicaId >= 0) {
+            requireNonNull(known).guessed.set(shard, leaderReplicaId);
         }
     }
 
-    /** From the directory: the live leader of each shard, or {@link Shard#NO_SLOT}. */
-    public void report(List<Integer> leaderSlots) {
+    /** From the directory: the live leader of each shard, or {@link Shard#NO_REPLICA_ID}. */
+    public void report(List<Integer> leaderReplicaIds) {
         List<Integer> before = reported;
-        reported = leaderSlots;
-        for (int shard = 0; shard < leaderSlots.size(); shard++) {
-            if (before.isEmpty() || !before.get(shard).equals(leaderSlots.get(shard))) {
-                guess(shard, leaderSlots.get(shard));
+        reported = leaderReplicaIds;
+        for (int shard = 0; shard < leaderReplicaIds.size(); shard++) {
+            if (before.isEmpty() || !before.get(shard).equals(leaderReplicaIds.get(shard))) {
+                guess(shard, leaderReplicaIds.get(shard));
             }
         }
     }
 
-    /** Where to send a call, or {@link Shard#NO_SLOT} while this node's own replica sees no leader. */
+    /** Where to send a call, or {@link Shard#NO_REPLICA_ID} while this node's own replica sees no leader. */
     int target(int shard) {
         Known now = requireNonNull(known);
         int witnessed = now.witnessed.get(shard);
@@ -89,28 +89,28 @@ public final class View {
         return requireNonNull(known).witnessed.get(shard) != NOT_WITNESSED;
     }
 
-    int slotAt(int shard, String address) {
+    int replicaIdAt(int shard, String address) {
         Placement now = placement();
-        return IntStream.range(0, now.shard(shard).seats().size())
-                .filter(slot -> now.address(shard, slot).equals(address))
+        return IntStream.range(0, now.shard(shard).assignments().size())
+                .filter(replicaId -> now.address(shard, replicaId).equals(address))
                 .findFirst()
-                .orElse(Shard.NO_SLOT);
+                .orElse(Shard.NO_REPLICA_ID);
     }
 
-    /** The slot that this node has reason to think leads, or {@link Shard#NO_SLOT}. */
+    /** The replica that this node has reason to think leads, or {@link Shard#NO_REPLICA_ID}. */
     public int liveLeader(int shard) {
         int witnessed = requireNonNull(known).witnessed.get(shard);
-        List<Integer> slots = reported;
+        List<Integer> replicaIds = reported;
         if (witnessed != NOT_WITNESSED) {
             return witnessed;
         }
-        return slots.isEmpty() ? Shard.NO_SLOT : slots.get(shard);
+        return replicaIds.isEmpty() ? Shard.NO_REPLICA_ID : replicaIds.get(shard);
     }
 
     /** Whether the directory last said that the shard has a leader, whatever this node's own replica sees. */
     public boolean isReportedLed(int shard) {
-        List<Integer> slots = reported;
-        return !slots.isEmpty() && slots.get(shard) != Shard.NO_SLOT;
+        List<Integer> replicaIds = reported;
+        return !replicaIds.isEmpty() && replicaIds.get(shard) != Shard.NO_REPLICA_ID;
     }
 
     public SettingsLease settings() {

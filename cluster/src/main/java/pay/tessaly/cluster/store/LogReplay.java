@@ -44,7 +44,7 @@ final class LogReplay implements LogReader.Listener {
         LogState state = new LogState();
         LogSummary.Tail tail = summary.tails().get(shard);
         if (tail != null) {
-            state.filledSeat = tail.filledSeat();
+            state.filledAssignment = tail.filledAssignment();
             byShard.put(shard, new Replayed(state, summary.end()));
         }
         return state;

@@ -22,10 +22,10 @@ final class LogState implements Encodable {
     /** No log reaches this. */
     static final LogPosition UNKNOWN_LOSS = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
 
-    final int[] epochs = new int[Shard.SLOTS];
+    final int[] epochs = new int[Shard.REPLICAS];
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
-    int filledSeat;
+    int filledAssignment;
     LogPosition applied = LogPosition.EMPTY;
 
     /** The last among the applied entries. */
@@ -45,7 +45,7 @@ final class LogState implements Encodable {
     }
 
     LogSummary.Tail tail() {
-        return new LogSummary.Tail(term, filledSeat, last().max(lost));
+        return new LogSummary.Tail(term, filledAssignment, last().max(lost));
     }
 
     void forgetLossIfRegained() {
@@ -79,10 +79,10 @@ final class LogState implements Encodable {
             case TERM -> term = Math.max(term, record.count());
             case EPOCH -> epochs[record.count()] = record.count();
             case FILLED -> {
-                int seat = record.count();
+                int assignment = record.count();
                 // A repeat says that a loss was made good.
-                lost = seat == filledSeat ? LogPosition.EMPTY : lost;
-                filledSeat = seat;
+                lost = assignment == filledAssignment ? LogPosition.EMPTY : lost;
+                filledAssignment = assignment;
             }
             case TRUNCATE -> {
                 forgetLossIfRegained();
@@ -107,7 +107,7 @@ final class LogState implements Encodable {
     @Override
     public void write(Encoder out) {
         Arrays.stream(epochs).forEach(out::number);
-        applied.write(out.number(term).number(filledSeat));
+        applied.write(out.number(term).number(filledAssignment));
         out.list(unapplied, LogItem::write);
     }
 
@@ -115,7 +115,7 @@ final class LogState implements Encodable {
         LogState state = new LogState();
         Arrays.setAll(state.epochs, _ -> in.count());
         state.term = in.count();
-        state.filledSeat = in.count();
+        state.filledAssignment = in.count();
         state.applied = LogPosition.read(in);
         state.unapplied.addAll(in.list(LogItem::read));
         return state;

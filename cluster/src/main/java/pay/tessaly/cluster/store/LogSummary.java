@@ -14,7 +14,7 @@ import pay.tessaly.cluster.host.Disk;
  */
 record LogSummary(long end, Map<Integer, Tail> tails) {
     /** @param last counts entries that are known to be lost */
-    record Tail(int term, int filledSeat, LogPosition last) {}
+    record Tail(int term, int filledAssignment, LogPosition last) {}
 
     /** Two files that are overwritten in turn, so that a torn write leaves the other, and no sync waits for a rename. */
     static final class Copies {
@@ -53,7 +53,7 @@ record LogSummary(long end, Map<Integer, Tail> tails) {
         void write(LogSummary summary) {
             Encoder out = new Encoder().number(++sequence).number(summary.end).number(summary.tails.size());
             summary.tails.forEach((shard, tail) ->
-                    tail.last.write(out.number(shard).number(tail.term).number(tail.filledSeat)));
+                    tail.last.write(out.number(shard).number(tail.term).number(tail.filledAssignment)));
             Encoder content = Format.LOG_SUMMARY.header().checked(out);
             Disk.File file = files.computeIfAbsent(name(sequence % COUNT), disk::open);
             file.write(0, content.array(), content.size());

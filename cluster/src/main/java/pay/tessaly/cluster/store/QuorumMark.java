@@ -7,18 +7,18 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * A log entry that takes one slot out of its group's quorums, or puts it back. A replica obeys the last mark in its own
- * log, committed or not. While a slot isn't {@code IN}, its votes and acknowledgements don't count, and it doesn't stand.
+ * A log entry that takes one replica out of its group's quorums, or puts it back. A replica obeys the last mark in its own
+ * log, committed or not. While a replica isn't {@code IN}, its votes and acknowledgements don't count, and it doesn't stand.
  *
  * <p>Each stage commits before the next is written. So if one of the other replicas says {@code OUT}, the others have
- * at least {@code LEAVING} and at most {@code RETURNING}, and nobody has acted with that slot since. All commits are
- * then on the disk that says so, and a replica that starts needn't hear from the slot that is out.
+ * at least {@code LEAVING} and at most {@code RETURNING}, and nobody has acted with that replica since. All commits are
+ * then on the disk that says so, and a replica that starts needn't hear from the replica that is out.
  *
- * @param term that of the leader who took the slot out
+ * @param term that of the leader who took the replica out
  * @param inherited where that leader's log ended when it was elected
  */
-public record QuorumMark(Stage stage, int slot, int term, LogPosition inherited) implements Encodable {
-    public static final QuorumMark ALL_IN = new QuorumMark(Stage.IN, Shard.NO_SLOT, 0, LogPosition.EMPTY);
+public record QuorumMark(Stage stage, int replicaId, int term, LogPosition inherited) implements Encodable {
+    public static final QuorumMark ALL_IN = new QuorumMark(Stage.IN, Shard.NO_REPLICA_ID, 0, LogPosition.EMPTY);
 
     /** A batch of commands starts with its time, which is never this. */
     private static final int ENTRY_TAG = 0;
@@ -37,23 +37,23 @@ public record QuorumMark(Stage stage, int slot, int term, LogPosition inherited)
     }
 
     public boolean excludes(int other) {
-        return !isAllIn() && slot == other;
+        return !isAllIn() && replicaId == other;
     }
 
     public boolean saysOut(int other) {
-        return stage == Stage.OUT && slot == other;
+        return stage == Stage.OUT && replicaId == other;
     }
 
-    /** Whether both are stages of one slot's one time away. */
+    /** Whether both are stages of one replica's one time away. */
     public boolean isOfSameAbsence(QuorumMark other) {
-        return slot == other.slot && term == other.term;
+        return replicaId == other.replicaId && term == other.term;
     }
 
-    /** The mark that follows this one, which names a slot. */
+    /** The mark that follows this one, which names a replica. */
     public QuorumMark next() {
         return switch (stage) {
-            case LEAVING -> new QuorumMark(Stage.OUT, slot, term, inherited);
-            case OUT -> new QuorumMark(Stage.RETURNING, slot, term, inherited);
+            case LEAVING -> new QuorumMark(Stage.OUT, replicaId, term, inherited);
+            case OUT -> new QuorumMark(Stage.RETURNING, replicaId, term, inherited);
             case RETURNING, IN -> ALL_IN;
         };
     }
@@ -78,7 +78,7 @@ public record QuorumMark(Stage stage, int slot, int term, LogPosition inherited)
     @Override
     public void write(Encoder out) {
         if (!isAllIn()) {
-            inherited.write(out.choice(stage).number(slot).number(term));
+            inherited.write(out.choice(stage).number(replicaId).number(term));
         }
     }
 

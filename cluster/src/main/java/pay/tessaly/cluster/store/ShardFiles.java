@@ -9,9 +9,9 @@ import pay.tessaly.cluster.host.Disk;
  * A shard's history and image, in a folder that no node is using. A node that starts on such a folder takes them as a
  * replica whose log has one entry, which is applied.
  *
- * @param seat the number of the seat that the files are a whole copy for, or 0 in a backup
+ * @param assignment the number of the assignment that the files are a whole copy for, or 0 in a backup
  */
-public record ShardFiles(Disk disk, int shard, int seat) {
+public record ShardFiles(Disk disk, int shard, int assignment) {
     public ShardFiles(Disk disk, int shard) {
         this(disk, shard, 0);
     }
@@ -44,7 +44,7 @@ public record ShardFiles(Disk disk, int shard, int seat) {
         }
         LogState log = new LogState();
         log.term = 1;
-        log.filledSeat = seat;
+        log.filledAssignment = assignment;
         log.applied = new LogPosition(1, 1);
         Encoder bytes = new Encoder();
         new Checkpoint(0, historyEnd, log, image).write(bytes);

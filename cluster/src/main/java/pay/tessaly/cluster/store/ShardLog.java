@@ -41,31 +41,31 @@ public final class ShardLog {
         }
     }
 
-    /** The highest epoch that this replica has heard of for a slot. */
-    public int epoch(int slot) {
-        return state.epochs[slot];
+    /** The highest epoch that this replica has heard of for a replica. */
+    public int epoch(int replicaId) {
+        return state.epochs[replicaId];
     }
 
-    public void raiseEpoch(int slot, int epoch) {
-        if (epoch > state.epochs[slot]) {
-            state.epochs[slot] = epoch;
-            write(start(LogState.EPOCH).number(slot).number(epoch));
+    public void raiseEpoch(int replicaId, int epoch) {
+        if (epoch > state.epochs[replicaId]) {
+            state.epochs[replicaId] = epoch;
+            write(start(LogState.EPOCH).number(replicaId).number(epoch));
         }
     }
 
-    /** The last seat in which this log had caught up with its peers, or 0. */
-    public int filledSeat() {
-        return state.filledSeat;
+    /** The last assignment in which this log had caught up with its peers, or 0. */
+    public int filledAssignment() {
+        return state.filledAssignment;
     }
 
-    public void markFilled(int seat) {
-        if (seat != state.filledSeat) {
-            state.filledSeat = seat;
-            write(start(LogState.FILLED).number(seat));
+    public void markFilled(int assignment) {
+        if (assignment != state.filledAssignment) {
+            state.filledAssignment = assignment;
+            write(start(LogState.FILLED).number(assignment));
         }
         if (hasLost()) {
             state.lost = LogPosition.EMPTY;
-            write(start(LogState.FILLED).number(seat));
+            write(start(LogState.FILLED).number(assignment));
         }
     }
 

@@ -161,7 +161,7 @@ public final class ShardStore {
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
     public void tick(Encodable machine) {
         storage.lineages().put(shard, log.lineage());
-        if (loss != null && !log.hasLost() && state.filledSeat != 0) {
+        if (loss != null && !log.hasLost() && state.filledAssignment != 0) {
             storage.damage().countRepaired(loss);
             loss = null;
         }

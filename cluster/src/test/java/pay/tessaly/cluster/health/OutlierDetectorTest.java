@@ -48,7 +48,7 @@ class OutlierDetectorTest {
     }
 
     @Test
-    void theLastNodesInServiceStayThere() {
+    void theLastNodesInStateMachineStayThere() {
         health.fail("disk", "low");
         assertThat(isImpairedAfter(CONFIRM_MS, HEALTHY, HEALTHY)).isTrue();
         assertThat(isImpairedAfter(60_000, LOW_DISK, HEALTHY)).isTrue();

@@ -33,7 +33,7 @@ final class Model implements Health {
     /** Their replicas wait for as long as a peer is down. */
     final Set<String> restarted = new HashSet<>();
 
-    private final Map<String, Map<Integer, Integer>> lanes = new HashMap<>();
+    private final Map<String, Map<Integer, Integer>> reactors = new HashMap<>();
 
     Placement placement;
     int switches;
@@ -43,7 +43,7 @@ final class Model implements Health {
                         members.size(),
                         List.of(new Founding.Kind("a", shardsOfA, 1), new Founding.Kind("b", shardsOfB, 1)))
                 .place(1, members);
-        placement.shards().forEach(shard -> laneOf(shard.node(shard.preferred()), shard.id()));
+        placement.shards().forEach(shard -> reactorOf(shard.node(shard.preferred()), shard.id()));
     }
 
     static Member node(int number, String zone, int cores, String... roles) {
@@ -82,21 +82,22 @@ final class Model implements Health {
     }
 
     private void check(Shard before, Shard after) {
-        assertThat(after.seats().stream().map(Shard.Seat::node)).doesNotHaveDuplicates();
-        for (int slot = 0; slot < Shard.SLOTS; slot++) {
-            if (!before.seats().get(slot).equals(after.seats().get(slot))) {
+        assertThat(after.assignments().stream().map(Shard.ReplicaAssignment::node))
+                .doesNotHaveDuplicates();
+        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+            if (!before.assignments().get(replicaId).equals(after.assignments().get(replicaId))) {
                 switches++;
-                assertThat(after.seats().get(slot).epoch())
-                        .isEqualTo(before.seats().get(slot).epoch() + 1);
-                assertThat(before.peers(slot).mapToObj(before::node)).allMatch(peer -> of(peer).isAlive());
-                if (of(before.node(slot)).isAlive()) {
-                    assertThat(before.isMovingTo(after.node(slot)))
+                assertThat(after.assignments().get(replicaId).epoch())
+                        .isEqualTo(before.assignments().get(replicaId).epoch() + 1);
+                assertThat(before.peers(replicaId).mapToObj(before::node)).allMatch(peer -> of(peer).isAlive());
+                if (of(before.node(replicaId)).isAlive()) {
+                    assertThat(before.isMovingTo(after.node(replicaId)))
                             .as("copied first")
                             .isTrue();
-                    assertThat(after.involves(before.node(slot)))
+                    assertThat(after.involves(before.node(replicaId)))
                             .as("keeps its data")
                             .isTrue();
-                    assertThat(before.preferred()).isNotEqualTo(slot);
+                    assertThat(before.preferred()).isNotEqualTo(replicaId);
                 }
             }
         }
@@ -104,8 +105,8 @@ final class Model implements Health {
 
     Map<String, Long> replicas(String kind) {
         return count(placement.shards(kind).stream()
-                .flatMap(shard -> shard.seats().stream())
-                .map(Shard.Seat::node));
+                .flatMap(shard -> shard.assignments().stream())
+                .map(Shard.ReplicaAssignment::node));
     }
 
     Map<String, Long> leaders(String kind) {
@@ -113,21 +114,23 @@ final class Model implements Health {
     }
 
     /** Each node deals out the replicas of a kind as it gets them, starting with those that it is to lead. */
-    private int laneOf(String node, int shard) {
+    private int reactorOf(String node, int shard) {
         Map<Integer, Integer> own =
-                lanes.computeIfAbsent(node + placement.shard(shard).kind(), _ -> new HashMap<>());
+                reactors.computeIfAbsent(node + placement.shard(shard).kind(), _ -> new HashMap<>());
         return own.computeIfAbsent(
                 shard, _ -> own.size() % requireNonNull(placement.member(node)).cores());
     }
 
-    Map<String, Long> leadersByLane(String kind) {
+    Map<String, Long> leadersByReactor(String kind) {
         return count(placement.shards(kind).stream()
-                .map(shard -> shard.node(shard.preferred()) + '/' + laneOf(shard.node(shard.preferred()), shard.id())));
+                .map(shard ->
+                        shard.node(shard.preferred()) + '/' + reactorOf(shard.node(shard.preferred()), shard.id())));
     }
 
     long zones(Shard shard) {
-        return shard.seats().stream()
-                .map(seat -> requireNonNull(placement.member(seat.node())).zone())
+        return shard.assignments().stream()
+                .map(assignment ->
+                        requireNonNull(placement.member(assignment.node())).zone())
                 .distinct()
                 .count();
     }
@@ -149,11 +152,11 @@ final class Model implements Health {
     @Override
     public @Nullable ReplicaStatus replica(String node, int id) {
         Shard shard = placement.shard(id);
-        int slot = shard.slotOf(node);
+        int replicaId = shard.replicaIdOf(node);
         if (!of(node).isAlive() || !shard.involves(node)) {
             return null;
         }
-        if (slot == Shard.NO_SLOT) {
+        if (replicaId == Shard.NO_REPLICA_ID) {
             return new ReplicaStatus(
                     id,
                     shard.isMovingTo(node) ? ReplicaStatus.State.COPIED : ReplicaStatus.State.RETIRED,
@@ -163,13 +166,13 @@ final class Model implements Health {
                     0);
         }
         boolean waits = restarted.contains(node)
-                && shard.peers(slot).anyMatch(peer -> !of(shard.node(peer)).isAlive());
+                && shard.peers(replicaId).anyMatch(peer -> !of(shard.node(peer)).isAlive());
         return new ReplicaStatus(
                 id,
                 waits ? ReplicaStatus.State.WAITING_FOR_PEERS : ReplicaStatus.State.CURRENT,
-                shard.seats().get(slot).epoch(),
-                slot == shard.preferred(),
-                laneOf(node, id),
+                shard.assignments().get(replicaId).epoch(),
+                replicaId == shard.preferred(),
+                reactorOf(node, id),
                 0);
     }
 }

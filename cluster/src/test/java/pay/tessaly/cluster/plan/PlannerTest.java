@@ -39,12 +39,12 @@ class PlannerTest {
     }
 
     @Test
-    void afterGrowingEveryLaneLeads() {
+    void afterGrowingEveryReactorLeads() {
         Model model = new Model(nodes(0, 3, 1), 24, 12);
         nodes(3, 6, 1).forEach(model::put);
         model.settle();
 
-        assertThat(model.leadersByLane("a").values()).hasSize(24).containsOnly(1L);
+        assertThat(model.leadersByReactor("a").values()).hasSize(24).containsOnly(1L);
     }
 
     @Test

@@ -17,7 +17,7 @@ import pay.tessaly.cluster.store.ShardLog;
 
 class RestartRuleTest {
     private static final long NONCE = 42;
-    private static final int SEAT = 3;
+    private static final int ASSIGNMENT = 3;
 
     @TempDir
     Path folder;
@@ -28,23 +28,23 @@ class RestartRuleTest {
     private void start(int entries, boolean intact) {
         log = Logs.of(new FileDisk(folder), entries);
         if (intact) {
-            log.markFilled(SEAT);
+            log.markFilled(ASSIGNMENT);
         }
-        rule = new RestartRule(log, NONCE, SEAT);
+        rule = new RestartRule(log, NONCE, ASSIGNMENT);
     }
 
     private static LogPosition at(long index) {
         return new LogPosition(index == 0 ? 0 : 1, index);
     }
 
-    private void hear(int slot, int term, long lastIndex, boolean damaged) {
-        rule.onReport(slot, new RestartRule.Report(NONCE, term, at(lastIndex), damaged, QuorumMark.ALL_IN), true);
+    private void hear(int replicaId, int term, long lastIndex, boolean damaged) {
+        rule.onReport(replicaId, new RestartRule.Report(NONCE, term, at(lastIndex), damaged, QuorumMark.ALL_IN), true);
     }
 
     @Test
     void aLogThatWasCutShortIsDamagedUntilAPeersReachesAsFar() {
-        log = Logs.cutShort(new FileDisk(folder), 3, SEAT, at(8));
-        rule = new RestartRule(log, NONCE, SEAT);
+        log = Logs.cutShort(new FileDisk(folder), 3, ASSIGNMENT, at(8));
+        rule = new RestartRule(log, NONCE, ASSIGNMENT);
         hear(1, 1, 5, true);
         hear(2, 1, 7, false);
         assertThat(rule.isHalted()).isTrue();
@@ -118,12 +118,12 @@ class RestartRuleTest {
         start(3, false);
         hear(1, 1, 5, false);
         hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, SEAT).report(1).damaged()).isTrue();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT).report(1).damaged()).isTrue();
 
         Logs.grow(log, 2);
         assertThat(rule.report(1).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, SEAT).report(1).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, SEAT + 1).report(1).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT).report(1).damaged()).isFalse();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1).report(1).damaged())
                 .as("in another seat")
                 .isTrue();
     }
@@ -140,25 +140,25 @@ class RestartRuleTest {
                 .isEqualTo(forked);
     }
 
-    private void hear(int slot, QuorumMark.Stage stage, int markedSlot) {
-        var mark = new QuorumMark(stage, markedSlot, 1, at(5));
-        rule.onReport(slot, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
+    private void hear(int replicaId, QuorumMark.Stage stage, int markedReplicaId) {
+        var mark = new QuorumMark(stage, markedReplicaId, 1, at(5));
+        rule.onReport(replicaId, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
     }
 
     @ParameterizedTest
     @CsvSource({"LEAVING,2,false", "OUT,2,true", "RETURNING,2,false", "OUT,0,false"})
-    void skipsOnlyAPeerThatTheOtherSaysIsOut(QuorumMark.Stage stage, int markedSlot, boolean starts) {
+    void skipsOnlyAPeerThatTheOtherSaysIsOut(QuorumMark.Stage stage, int markedReplicaId, boolean starts) {
         start(0, false);
-        hear(1, stage, markedSlot);
+        hear(1, stage, markedReplicaId);
         assertThat(rule.mayStart()).isEqualTo(starts);
     }
 
     @ParameterizedTest
     @CsvSource({"LEAVING,2,false", "OUT,2,false", "RETURNING,2,false", "OUT,0,true"})
-    void aNewHostWaitsUntilTheOtherSeatsAreIn(QuorumMark.Stage stage, int markedSlot, boolean starts) {
+    void aNewHostWaitsUntilTheOtherAssignmentsAreIn(QuorumMark.Stage stage, int markedReplicaId, boolean starts) {
         start(0, false);
         rule.setMovingIn(true);
-        hear(1, stage, markedSlot);
+        hear(1, stage, markedReplicaId);
         hear(2, 1, 5, false);
         assertThat(rule.mayStart()).isEqualTo(starts);
     }

@@ -14,10 +14,11 @@ class TurnsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 8, 20})
     void everyShardOfANodeHasOneTurnInARoundAndFewShareOne(int shardsPerNode) {
-        List<Shard.Seat> seats =
-                Stream.of("a", "b", "c").map(node -> new Shard.Seat(node, 1)).toList();
+        List<Shard.ReplicaAssignment> assignments = Stream.of("a", "b", "c")
+                .map(node -> new Shard.ReplicaAssignment(node, 1))
+                .toList();
         List<Shard> all = IntStream.range(0, 3 * shardsPerNode)
-                .mapToObj(id -> new Shard(id, "checkout", id, seats, id % 3, null))
+                .mapToObj(id -> new Shard(id, "checkout", id, assignments, id % 3, null))
                 .toList();
         List<Shard> ofOneNode =
                 all.stream().filter(shard -> shard.preferred() == 1).toList();

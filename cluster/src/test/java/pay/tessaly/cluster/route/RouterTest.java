@@ -25,16 +25,18 @@ class RouterTest {
     private final List<Sent> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final View view = new View();
-    private final Router router = new Router(0, loop, new Mail(loop, view, this::onPacket), view);
+    private final Router router = new Router(0, loop, new MessageBatcher(loop, view, this::onPacket), view);
 
     @BeforeEach
     void write() {
         List<Member> members = Stream.of("a", "b", "c")
                 .map(name -> new Member(name, name, "", List.of(), 1, Member.State.ACTIVE))
                 .toList();
-        List<Shard.Seat> seats =
-                members.stream().map(member -> new Shard.Seat(member.name(), 1)).toList();
-        view.adopt(new Placement(1, 1, true, members, List.of(new Shard(0, "kind", 0, seats, 0, null)), Map.of()));
+        List<Shard.ReplicaAssignment> assignments = members.stream()
+                .map(member -> new Shard.ReplicaAssignment(member.name(), 1))
+                .toList();
+        view.adopt(
+                new Placement(1, 1, true, members, List.of(new Shard(0, "kind", 0, assignments, 0, null)), Map.of()));
         router.write(0, out -> out.number(1), ok -> ok.bytes().length == 0, answers::add);
         loop.pass(1);
     }
@@ -90,9 +92,9 @@ class RouterTest {
     }
 
     private void answer(Answer answer) {
-        Encoder letter = new Encoder().number(sent.getLast().callId);
-        answer.write(letter);
-        router.onAnswer(sent.getLast().address, new Decoder(letter.toBytes()));
+        Encoder message = new Encoder().number(sent.getLast().callId);
+        answer.write(message);
+        router.onAnswer(sent.getLast().address, new Decoder(message.toBytes()));
         loop.pass(1);
     }
 
@@ -100,7 +102,7 @@ class RouterTest {
         Decoder in = new Decoder(packet);
         in.number();
         while (in.remaining() > 0) {
-            Decoder call = Letter.read(in).body();
+            Decoder call = Message.read(in).body();
             call.count();
             sent.add(new Sent(address, call.number()));
         }

@@ -22,10 +22,10 @@ public final class Logs {
         return of(disk, entries, new LogState());
     }
 
-    /** Such a log, filled in this seat, that damage has cut short of a position. */
-    public static ShardLog cutShort(Disk disk, int entries, int seat, LogPosition lost) {
+    /** Such a log, filled in this assignment, that damage has cut short of a position. */
+    public static ShardLog cutShort(Disk disk, int entries, int assignment, LogPosition lost) {
         LogState state = new LogState();
-        state.filledSeat = seat;
+        state.filledAssignment = assignment;
         state.lost = lost;
         return of(disk, entries, state);
     }

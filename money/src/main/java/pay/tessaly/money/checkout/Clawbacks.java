@@ -2,10 +2,10 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.EntryKind;
-import pay.tessaly.money.ledger.ProRata;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.ProRata;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;

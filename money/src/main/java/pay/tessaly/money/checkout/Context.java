@@ -1,12 +1,13 @@
 package pay.tessaly.money.checkout;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
 record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks) {
     void post(Entry entry, @Nullable Checkout waiting) {
-        effects.queued(outbox.add(entry, waiting));
+        outbox.add(entry, waiting);
+        effects.queued();
     }
 }

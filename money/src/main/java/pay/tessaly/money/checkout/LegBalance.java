@@ -3,7 +3,7 @@ package pay.tessaly.money.checkout;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.Split;
 
 /** What has left one leg since its capture. Only a leg with a refund or a late fact has one on record. */
 final class LegBalance implements Encodable {

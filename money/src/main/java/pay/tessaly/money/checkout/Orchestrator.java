@@ -14,20 +14,20 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One checkout shard: it hands each command to the saga that it concerns. */
-public final class Orchestrator implements Book {
+public final class Orchestrator implements SagaStateMachine {
     private final Sagas<Checkout> checkouts;
     private final Sagas<Refund> refunds;
     private final Refundable refundable;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.Split;
 
 /**
  * What a client asks for in a checkout, with defaults filled in. It keeps its binary form and decodes its texts on demand,

@@ -12,7 +12,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
-import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.ledger.LedgerCommand;
 
 /**

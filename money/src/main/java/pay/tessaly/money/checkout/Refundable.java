@@ -3,8 +3,8 @@ package pay.tessaly.money.checkout;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.ledger.ProRata;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.ProRata;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
 
 /** How much of each leg can still be refunded. A refund counts from its reservation, so racing ones can't overshoot. */

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
-import pay.tessaly.money.ledger.Adjustment;
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.Journal;
-import pay.tessaly.money.ledger.PlacedEntry;
+import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;

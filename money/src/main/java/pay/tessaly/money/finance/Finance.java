@@ -3,13 +3,13 @@ package pay.tessaly.money.finance;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.Journal;
-import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -30,9 +30,10 @@ public final class Finance implements Encodable {
     private final Remittances remittances;
     private final Adjustments adjustments;
 
-    public Finance(Archive archive, Journal journal, Ledger ledger) {
+    /** @param isUsed whether a payout has this key */
+    public Finance(Archive archive, Journal journal, Predicate<String> isUsed, Payer payer) {
         holds = new Holds(archive, notices);
-        sweeps = new Sweeps(archive, ledger, holds);
+        sweeps = new Sweeps(archive, journal, isUsed, payer, holds);
         runs = new Runs(archive, notices);
         schedules = new Schedules(archive, runs);
         remittances = new Remittances(archive, journal);

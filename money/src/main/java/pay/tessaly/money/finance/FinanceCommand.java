@@ -5,7 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.journal.Entry;
 
 /** Everything that can change {@link Finance}. Each may arrive twice, or late. */
 public sealed interface FinanceCommand extends Encodable {

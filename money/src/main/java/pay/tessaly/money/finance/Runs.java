@@ -9,7 +9,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.Trail;
+import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 

@@ -8,17 +8,17 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.finance.Progress.Fate;
-import pay.tessaly.money.ledger.Account;
-import pay.tessaly.money.ledger.Ledger;
-import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.ledger.Payout;
-import pay.tessaly.money.ledger.SellerAccounts;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.SellerAccounts;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -35,12 +35,16 @@ public final class Sweeps implements Encodable {
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
     private final Filed<Progress> finished;
-    private final Ledger ledger;
+    private final Journal journal;
+    private final Predicate<String> isUsed;
+    private final Payer payer;
     private final Holds holds;
 
-    Sweeps(Archive archive, Ledger ledger, Holds holds) {
+    Sweeps(Archive archive, Journal journal, Predicate<String> isUsed, Payer payer, Holds holds) {
         finished = new Filed<>(archive, "sweep", Progress::read);
-        this.ledger = ledger;
+        this.journal = journal;
+        this.isUsed = isUsed;
+        this.payer = payer;
         this.holds = holds;
     }
 
@@ -101,10 +105,10 @@ public final class Sweeps implements Encodable {
         long amount = payable.min(MAX_PAYOUT).longValueExact();
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);
-        } else if (ledger.find(Saga.key(seller, id)) != null) {
+        } else if (isUsed.test(Saga.key(seller, id))) {
             sweep.progress.count(Fate.ID_TAKEN, amount);
         } else {
-            ledger.startPayout(new LedgerCommand.PayOut(seller, id, accounts.currency(), amount), nowMs, effects);
+            payer.start(seller, id, accounts.currency(), amount, nowMs, effects);
             sweep.pending.add(seller);
             sweep.progress.count(Fate.PENDING, amount);
         }
@@ -129,7 +133,7 @@ public final class Sweeps implements Encodable {
     }
 
     private List<SellerAccounts> accounts() {
-        return ledger.journal().balances().inOrderOpened();
+        return journal.balances().inOrderOpened();
     }
 
     @Override

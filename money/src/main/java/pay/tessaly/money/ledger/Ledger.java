@@ -12,17 +12,22 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.Finance;
-import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
-public final class Ledger implements Book {
+public final class Ledger implements SagaStateMachine {
     private final Archive archive;
     private final Journal journal;
     private final Sagas<Payout> payouts;
@@ -53,7 +58,7 @@ public final class Ledger implements Book {
         this.archive = archive;
         journal = new Journal(archive, accountsInMemory);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
-        finance = new Finance(archive, journal, this);
+        finance = new Finance(archive, journal, key -> payouts.find(key) != null, this::startPayout);
     }
 
     @Override
@@ -124,8 +129,8 @@ public final class Ledger implements Book {
         save(made, payout, effects);
     }
 
-    /** The id must be unused. */
-    public Payout startPayout(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+    private Payout startPayout(String seller, String id, String currency, long amount, long nowMs, Effects effects) {
+        var asked = new LedgerCommand.PayOut(seller, id, currency, amount);
         return save(asked, begin(asked, nowMs, effects), effects);
     }
 

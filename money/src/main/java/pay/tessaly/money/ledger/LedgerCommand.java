@@ -6,6 +6,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;

@@ -1,2 +1,2 @@
-/** The double-entry ledger: entries, balances and payouts. */
+/** One ledger shard: its commands, and what carries them out. */
 package pay.tessaly.money.ledger;

@@ -11,7 +11,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
-import pay.tessaly.money.ledger.Payout;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;

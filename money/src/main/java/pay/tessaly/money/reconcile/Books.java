@@ -2,9 +2,9 @@ package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.saga.Book;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.SagaStateMachine;
 
 /** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
 public sealed interface Books permits CheckoutBooks, PayoutBooks {
@@ -37,7 +37,7 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
     /** Books a late fact that fits now. Returns the part of its amount that is left for a break to take. */
     long book(Movement fact, OperationRef parent, long nowMs);
 
-    static boolean hasOpenCall(Book book) {
+    static boolean hasOpenCall(SagaStateMachine book) {
         boolean[] found = {false};
         book.forEachOpenSaga(saga -> saga.forEachOpenCall(_ -> found[0] = true));
         return found[0];

@@ -10,7 +10,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
-import pay.tessaly.money.ledger.Entry;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;

@@ -2,11 +2,11 @@ package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.EntryKind;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
-import pay.tessaly.money.ledger.Payout;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 

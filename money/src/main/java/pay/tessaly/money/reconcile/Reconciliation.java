@@ -12,9 +12,9 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.ledger.Entry;
-import pay.tessaly.money.ledger.EntryKind;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -152,7 +152,7 @@ public final class Reconciliation implements Encodable {
         archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 
-    /** Follows {@link pay.tessaly.money.saga.Book#upgrade}. */
+    /** Follows {@link pay.tessaly.money.saga.SagaStateMachine#upgrade}. */
     public void upgrade(FeatureLevel next) {
         if (!level.atLeast(FeatureLevel.V0_3) && next.atLeast(FeatureLevel.V0_3)) {
             for (int number = 1; number <= lateFacts; number++) {

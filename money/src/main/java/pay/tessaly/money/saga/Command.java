@@ -3,7 +3,7 @@ package pay.tessaly.money.saga;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 
-/** An input to a {@link Book}. Its binary form is what the Raft log stores, and starts with a tag that never changes. */
+/** An input to a {@link SagaStateMachine}. Its binary form is what the Raft log stores, and starts with a tag that never changes. */
 public interface Command extends Encodable {
     /** Both kinds of book take an outcome under this tag. */
     int SETTLE = 0;

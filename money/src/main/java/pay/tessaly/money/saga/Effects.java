@@ -1,23 +1,54 @@
 package pay.tessaly.money.saga;
 
-/** What committed commands ask of the outside world. Only a shard's leader listens. */
-public interface Effects {
-    Effects NONE = new Effects() {};
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Collects a command's effects. Nothing acts on them until it is wholly applied, and then only a shard's leader. */
+public final class Effects {
+    /** A follower's, which keeps nothing. */
+    public static final Effects NONE = new Effects();
+
+    private static final Effect QUEUED = new Effect.EntriesQueued();
+
+    private final ArrayDeque<Effect> collected = new ArrayDeque<>();
 
     /** If not, a call needn't be described, which would decode its saga's texts. */
-    default boolean areWanted() {
+    public boolean areWanted() {
         return this != NONE;
     }
 
-    default void opened(GatewayCall call) {}
+    public void opened(GatewayCall call) {
+        add(new Effect.CallOpened(call));
+    }
 
-    default void settled(OperationRef ref) {}
+    public void settled(OperationRef ref) {
+        add(new Effect.CallSettled(ref));
+    }
 
-    /** The next attempt at this open call would be for another amount, so this one had better not be sent. */
-    default void outdated(OperationRef ref) {}
+    public void outdated(OperationRef ref) {
+        add(new Effect.CallOutdated(ref));
+    }
 
-    default void changed(Saga saga) {}
+    public void changed(Saga saga) {
+        add(new Effect.SagaChanged(saga));
+    }
 
-    /** The outbox has new entries for this ledger shard. */
-    default void queued(int ledgerShard) {}
+    public void queued() {
+        if (collected.peekLast() != QUEUED) {
+            add(QUEUED);
+        }
+    }
+
+    private void add(Effect effect) {
+        if (areWanted()) {
+            collected.add(effect);
+        }
+    }
+
+    /** Hands them over in order, and forgets them. */
+    public void drain(Consumer<Effect> action) {
+        while (!collected.isEmpty()) {
+            action.accept(collected.remove());
+        }
+    }
 }

@@ -6,9 +6,9 @@ import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.EntryKind;
-import pay.tessaly.money.ledger.PlacedEntry;
-import pay.tessaly.money.ledger.SellerHistory;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.journal.SellerHistory;
 
 /**
  * One step of the search for a completed checkout's sale among a seller's entries. It widens both ways from the time of

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.ledger.PlacedEntry;
-import pay.tessaly.money.ledger.SellerHistory;
-import pay.tessaly.money.ledger.Totals;
+import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.journal.SellerHistory;
+import pay.tessaly.money.journal.Totals;
 
 /**
  * One page of a seller's statement.

@@ -8,11 +8,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.ledger.Payout;
-import pay.tessaly.money.ledger.Split;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Outcome;
 
@@ -22,7 +23,7 @@ class FinishTimeTest {
     private final Orchestrator shard = new Orchestrator(desk, 1);
 
     private void apply(Encodable command) {
-        shard.apply(new Decoder(command.toBytes()), desk.nowMs, desk);
+        shard.apply(new Decoder(command.toBytes()), desk.nowMs, Effects.NONE);
     }
 
     private Command success() {

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.money.ledger.Account;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
-import pay.tessaly.money.ledger.Entry;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.ledger.PostedEntry;
-import pay.tessaly.money.ledger.Split;
-import pay.tessaly.money.ledger.Totals;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Outcome;
@@ -23,7 +23,7 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 
 /** A checkout shard and a ledger shard. Both go on from their binary form after every command. */
-final class Shop implements Effects {
+final class Shop {
     final Desk desk = new Desk();
     private final Desk archive = new Desk();
     private Orchestrator orchestrator = new Orchestrator(archive, 1);
@@ -36,7 +36,7 @@ final class Shop implements Effects {
     }
 
     Reply apply(Encodable command) {
-        Reply reply = orchestrator.apply(new Decoder(command.toBytes()), desk.nowMs, this);
+        Reply reply = orchestrator.apply(new Decoder(command.toBytes()), desk.nowMs, new Effects());
         byte[] image = orchestrator.toBytes();
         orchestrator = new Orchestrator(archive, 1);
         orchestrator.load(new Decoder(image));

@@ -12,6 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.AccountTable;
+import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.journal.JournalCheck;
+import pay.tessaly.money.journal.SellerAccounts;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
 
 class ArchivedAccountsTest {

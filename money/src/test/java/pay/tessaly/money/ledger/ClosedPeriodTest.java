@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Effects;
 
 class ClosedPeriodTest {

@@ -17,13 +17,19 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.JournalCheck;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
 /** A ledger on an archive in memory, with a clock that the test sets. */
-public final class Desk implements Archive, Effects {
+public final class Desk implements Archive {
     record Kept(int kind, String key, byte[] bytes) {}
 
     public final List<GatewayCall> calls = new ArrayList<>();
@@ -87,7 +93,14 @@ public final class Desk implements Archive, Effects {
 
     public Reply apply(Encodable command) {
         Encodable whole = command instanceof FinanceCommand finance ? new LedgerCommand.OfFinance(finance) : command;
-        return ledger().apply(new Decoder(whole.toBytes()), nowMs, this);
+        Effects effects = new Effects();
+        Reply reply = ledger().apply(new Decoder(whole.toBytes()), nowMs, effects);
+        effects.drain(effect -> {
+            if (effect instanceof Effect.CallOpened(GatewayCall call)) {
+                calls.add(call);
+            }
+        });
+        return reply;
     }
 
     /** The value in a reply that must have one. */
@@ -96,11 +109,6 @@ public final class Desk implements Archive, Effects {
         Decoder in = new Decoder(bytes.toBytes());
         assertThat(in.choice(Verdict.ALL)).isEqualTo(Verdict.OK);
         return in;
-    }
-
-    @Override
-    public void opened(GatewayCall call) {
-        calls.add(call);
     }
 
     @Override

@@ -10,6 +10,10 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Archive;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.JournalCheck;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
 
 class JournalCheckTest {

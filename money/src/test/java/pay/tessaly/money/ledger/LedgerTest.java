@@ -11,6 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Verdict;
 

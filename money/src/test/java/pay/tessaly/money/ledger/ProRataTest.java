@@ -6,6 +6,8 @@ import java.math.BigInteger;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.money.journal.ProRata;
+import pay.tessaly.money.journal.Split;
 
 class ProRataTest {
     @Test

@@ -19,7 +19,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Refund;
-import pay.tessaly.money.ledger.Account;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 

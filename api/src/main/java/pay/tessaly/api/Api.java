@@ -1,0 +1,104 @@
+package pay.tessaly.api;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.AdmissionController;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
+
+/** Finds a request's route, checks its key, and runs it. */
+public final class Api {
+    private static final Set<String> PROBED = Set.of("/", "/readyz", "/healthz");
+
+    private final Node node;
+    private final String adminKey;
+    private final List<Route> routes;
+    private final AdmissionController admission;
+
+    public Api(Node node, String adminKey, List<Route> routes) {
+        this.node = node;
+        this.adminKey = adminKey;
+        this.routes = List.copyOf(routes);
+        admission = new AdmissionController(node.reactors().size());
+    }
+
+    public Handler on(Reactor reactor, Meters meters, boolean accessLog) {
+        RequestLog log = new RequestLog(meters, accessLog);
+        List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
+        Keyring keys = new Keyring(reactor.view(), adminKey);
+        return (request, respond) -> {
+            Exchange exchange = new Exchange(reactor, asProbe(request), respond, log, admission);
+            exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
+        };
+    }
+
+    /** HAProxy checks health with OPTIONS, and with {@code OPTIONS /} unless it is given a path. */
+    private static Request asProbe(Request request) {
+        if (!request.method().equals("OPTIONS") || !PROBED.contains(request.target())) {
+            return request;
+        }
+        return Request.get(request.target().equals("/") ? "/readyz" : request.target(), request.headers());
+    }
+
+    private void handle(Exchange exchange, Route route, Keyring keys) {
+        Route.Access access = route.access();
+        if (access != Route.Access.OPEN && access != Route.Access.GATEWAY) {
+            Scope scope = authenticate(exchange, keys).scope();
+            if (!scope.allows(route)) {
+                throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
+            }
+        }
+        if (access != Route.Access.OPEN && access != Route.Access.SETUP && !node.isFounded()) {
+            throw Problem.unavailable(node.whyNotReady());
+        }
+        route.handler().accept(exchange);
+    }
+
+    private static Route find(Exchange exchange, List<RequestLog.Counted> templates, Keyring keys) {
+        String method = exchange.isRead() ? "GET" : exchange.request().method();
+        Set<String> allowed = Set.of();
+        for (RequestLog.Counted template : templates) {
+            if (exchange.target().matches(template.segments())) {
+                if (template.route().method().equals(method)) {
+                    exchange.routed(template);
+                    return template.route();
+                }
+                allowed = new TreeSet<>(allowed);
+                allowed.addAll(
+                        template.route().method().equals("GET")
+                                ? List.of("GET", "HEAD")
+                                : List.of(template.route().method()));
+            }
+        }
+        if (exchange.request().target().startsWith("/v1/")) {
+            authenticate(exchange, keys);
+        }
+        throw allowed.isEmpty()
+                ? Problem.notFound("there is no such call")
+                : Problem.methodNotAllowed(String.join(", ", allowed));
+    }
+
+    private static ApiKey authenticate(Exchange exchange, Keyring keys) {
+        String header = exchange.request().headers().get("authorization");
+        boolean isCurrent = exchange.hasCurrentSettings();
+        ApiKey key = keys.find(header);
+        if (!isCurrent && header != null && !ApiKey.ROOT.equals(key)) {
+            throw Problem.unavailable("this node is out of touch with the cluster, so only TPAY_ADMIN_KEY works here");
+        }
+        if (key == null) {
+            throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
+        }
+        exchange.signIn(key);
+        if (key.state() != ApiKey.State.LIVE) {
+            throw new Problem(
+                    401,
+                    "unauthorized",
+                    "this key is suspended, since the cluster was restored; an admin can run `tpay keys reinstate`");
+        }
+        return key;
+    }
+}

@@ -1,0 +1,69 @@
+package pay.tessaly.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A key as the cluster's settings hold it. A key has 256 random bits, so a fast hash hides it as well as a slow one.
+ *
+ * <p>A revocation is a setting of its own that is never removed. So no order in which commands arrive can bring a key
+ * back, and a name in the books always means the same key.
+ */
+public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, State state) {
+    public enum State {
+        LIVE,
+        /** It came from a backup, and may have been revoked since. */
+        SUSPENDED,
+        REVOKED
+    }
+
+    /** {@code TPAY_ADMIN_KEY}, which isn't stored. */
+    public static final ApiKey ROOT = new ApiKey("admin", Scope.ADMIN, "", 0, State.LIVE);
+
+    private static final String PREFIX = "key/";
+
+    /** It has the hash in it, so that the second of two racing creations can't replace a key that was given out. */
+    public String setting() {
+        return PREFIX + name + '/' + sha256;
+    }
+
+    public String value() {
+        return scope.name() + ' ' + createdAtMs;
+    }
+
+    public static String revocation(String name) {
+        return "revoked-key/" + name;
+    }
+
+    public static String suspension(String name) {
+        return "suspended-key/" + name;
+    }
+
+    /** The settings that suspend every key that these have. */
+    public static Map<String, String> suspendAll(NavigableMap<String, String> settings) {
+        Map<String, String> suspensions = new TreeMap<>();
+        all(settings).forEach(key -> suspensions.put(suspension(key.name()), "yes"));
+        return suspensions;
+    }
+
+    private static State stateOf(String name, Map<String, String> settings) {
+        if (settings.containsKey(revocation(name))) {
+            return State.REVOKED;
+        }
+        return settings.containsKey(suspension(name)) ? State.SUSPENDED : State.LIVE;
+    }
+
+    public static List<ApiKey> all(NavigableMap<String, String> settings) {
+        List<ApiKey> keys = new ArrayList<>();
+        settings.subMap(PREFIX, PREFIX + Character.MAX_VALUE).forEach((setting, value) -> {
+            String[] path = setting.split("/");
+            String[] fields = value.split(" ");
+            keys.add(new ApiKey(
+                    path[1], Scope.valueOf(fields[0]), path[2], Long.parseLong(fields[1]), stateOf(path[1], settings)));
+        });
+        return keys;
+    }
+}

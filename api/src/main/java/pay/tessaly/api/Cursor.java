@@ -1,0 +1,94 @@
+package pay.tessaly.api;
+
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * A place in each of several shards' histories, and the shard whose turn it is. Clients see it as opaque text. That also
+ * names the cluster, since after a restore the same positions hold other records.
+ */
+public record Cursor(int turn, long[] positions) {
+    /** Release 0.2 named none. */
+    private static final long UNNAMED = 0;
+
+    /** The request's cursor into a feed. One from before a restore is good if its reader saw nothing that was lost. */
+    public static Cursor ofFeed(Exchange exchange, List<Shard> shards) {
+        return parse(
+                exchange,
+                shards.size(),
+                (cursor, point) -> IntStream.range(0, shards.size())
+                        .allMatch(i -> cursor.positions[i]
+                                <= point.historyEnds()
+                                        .getOrDefault(shards.get(i).id(), 0L)));
+    }
+
+    /** The request's cursor to the next page of a list. None outlives a restore. */
+    public static Cursor ofPage(Exchange exchange, int positions) {
+        return parse(exchange, positions, (_, _) -> false);
+    }
+
+    private static Cursor parse(Exchange exchange, int positions, BiPredicate<Cursor, RestorePoint> survives) {
+        String text = exchange.target().parameter("after");
+        if (text == null || text.isEmpty()) {
+            return new Cursor(0, new long[positions]);
+        }
+        try {
+            Decoder in = new Decoder(Base64.getUrlDecoder().decode(text)).checked();
+            if (in != null) {
+                Cursor cursor = new Cursor(
+                        in.count(),
+                        in.list(Decoder::number).stream()
+                                .mapToLong(Long::longValue)
+                                .toArray());
+                if (cursor.positions.length == positions && cursor.turn < positions) {
+                    cursor.requireSharedHistory(
+                            in.remaining() > 0 ? in.number() : UNNAMED, exchange.placement(), survives);
+                    return cursor;
+                }
+            }
+        } catch (IllegalArgumentException | MalformedException _) {
+            // Answered below.
+        }
+        throw Problem.of(Verdict.BAD_CURSOR);
+    }
+
+    private void requireSharedHistory(long issuer, Placement placement, BiPredicate<Cursor, RestorePoint> survives) {
+        if (issuer == placement.clusterId()) {
+            return;
+        }
+        List<RestorePoint> points = RestorePoint.allIn(placement);
+        if (points.isEmpty()) {
+            if (issuer != UNNAMED) {
+                throw Problem.of(Verdict.BAD_CURSOR);
+            }
+        } else if (points.stream()
+                .filter(point -> issuer == UNNAMED || point.clusterId() == issuer)
+                .limit(1)
+                .noneMatch(point -> survives.test(this, point))) {
+            throw new Problem(
+                    410,
+                    "cursor_lost",
+                    "the cluster was restored to " + Json.time(points.getLast().takenAtMs())
+                            + ", and this cursor is from history that it lacks; go back to an earlier one, or to the start");
+        }
+    }
+
+    public String text(Placement issuer) {
+        Encoder out = new Encoder().number(turn).number(positions.length);
+        Arrays.stream(positions).forEach(out::number);
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(
+                        new Encoder().checked(out.number(issuer.clusterId())).toBytes());
+    }
+}

@@ -1,0 +1,283 @@
+package pay.tessaly.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingsLease;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.AdmissionController;
+import pay.tessaly.engine.admission.PendingWrites;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Responder;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Verdict;
+import tools.jackson.core.JsonGenerator;
+
+/** One request on its way to an answer. It stays on the reactor that it came in on. */
+public final class Exchange {
+    private static final Pattern TRACE_PARENT =
+            Pattern.compile("(?!ff)[0-9a-f]{2}-((?!0{32})[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(-.*)?");
+
+    private static final long SETTING_POLL_MS = 5;
+    private static final int MAX_SETTING_POLLS = 200;
+
+    private final Reactor reactor;
+    private final Consumer<Response> respond;
+    private final Target target;
+    private final RequestLog log;
+    private final AdmissionController admission;
+    private final long startedMs;
+    private RequestLog.@Nullable Counted route;
+    private @Nullable ApiKey key;
+    private @Nullable PendingWrites newWork;
+    private Request request;
+    private boolean answered;
+
+    Exchange(
+            Reactor reactor,
+            Request request,
+            Consumer<Response> respond,
+            RequestLog log,
+            AdmissionController admission) {
+        this.admission = admission;
+        this.reactor = reactor;
+        this.request = request;
+        this.respond = respond;
+        this.log = log;
+        startedMs = reactor.loop().nowMs();
+        target = new Target(request.target());
+    }
+
+    public Reactor reactor() {
+        return reactor;
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    public Target target() {
+        return target;
+    }
+
+    public Placement placement() {
+        return reactor.view().placement();
+    }
+
+    void routed(RequestLog.Counted found) {
+        route = found;
+    }
+
+    /** The trace id in the caller's W3C traceparent header, if that is there and valid. */
+    public @Nullable String traceId() {
+        String header = request.headers().get("traceparent");
+        Matcher parts = header == null ? null : TRACE_PARENT.matcher(header);
+        return parts != null && parts.matches() ? parts.group(1) : null;
+    }
+
+    void signIn(ApiKey presented) {
+        key = presented;
+    }
+
+    /** The caller's key, on a route that needs one. */
+    public ApiKey key() {
+        return requireNonNull(key);
+    }
+
+    /** Never reused. It is {@code admin} for {@code TPAY_ADMIN_KEY}, and empty if no key was checked. */
+    public String keyName() {
+        return key == null ? "" : key.name();
+    }
+
+    public boolean isRead() {
+        return request.method().equals("GET") || request.method().equals("HEAD");
+    }
+
+    /** A segment of the path that must be an id. Nothing can have been saved under a bad one. */
+    public String id(int segment, String name) {
+        String text = target.segment(segment);
+        if (isRead() && !Ids.isValid(text)) {
+            throw Problem.of(Verdict.NOT_FOUND);
+        }
+        return Valid.id(name, text);
+    }
+
+    public Fields body(Set<String> known) {
+        String encoding = request.headers().get("content-encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw new Problem(415, "unsupported_encoding", "the body must be sent without a Content-Encoding");
+        }
+        return Fields.parse(request.body(), known);
+    }
+
+    /**
+     * The answer will be held back for long, so the request's body and headers are let go.
+     *
+     * @param hurry answers at once, when the client has gone or the node is stopping
+     */
+    public void hold(Runnable hurry) {
+        String trace = request.headers().get("traceparent");
+        request = new Request(
+                request.method(),
+                request.target(),
+                trace == null ? Headers.NONE : Headers.of("traceparent", trace),
+                new byte[0]);
+        if (respond instanceof Responder responder) {
+            responder.whenHurried(() -> run(hurry));
+        }
+    }
+
+    public boolean isAnswered() {
+        return answered;
+    }
+
+    /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */
+    public void requireRoomAt(Shard shard) {
+        PendingWrites queue =
+                admission.queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs);
+        if (!queue.admits(startedMs)) {
+            throw Problem.of(Answer.overloaded(Answer.AT_CAPACITY));
+        }
+        newWork = queue;
+    }
+
+    /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
+    public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
+        long sentMs = reactor.loop().nowMs();
+        int leader = reactor.view().liveLeader(shard.id());
+        reactor.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
+            if (newWork != null) {
+                if (reactor.view().liveLeader(shard.id()) != leader) {
+                    newWork.leaderChanged();
+                } else if (answer instanceof Answer.Ok) {
+                    newWork.saved(reactor.loop().nowMs() - sentMs);
+                } else {
+                    newWork.failed(reactor.loop().nowMs() - sentMs);
+                }
+            }
+            run(() -> then.accept(open(answer)));
+        });
+        if (newWork != null) {
+            newWork.sent();
+        }
+    }
+
+    /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */
+    public void configure(String name, String value, Runnable then) {
+        reactor.router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryCommand.Configure(reactor.loop().random().nextLong(), name, value),
+                        answer -> run(() -> awaitPlacement(body(answer).number(), MAX_SETTING_POLLS, then)));
+    }
+
+    /** False while a key or a secret may have been withdrawn without this node knowing. */
+    public boolean hasCurrentSettings() {
+        return reactor.view().settings().isValid(startedMs) || !reactor.view().hasPlacement();
+    }
+
+    /** Goes on when a change that has just committed holds at every node, even at one that hasn't heard of it. */
+    public void onceOldSettingsExpire(Runnable then) {
+        reactor.loop().schedule(SettingsLease.EXPIRED_EVERYWHERE_MS, () -> run(then));
+    }
+
+    private void awaitPlacement(long version, int pollsLeft, Runnable then) {
+        if (placement().version() >= version) {
+            then.run();
+        } else if (pollsLeft == 0) {
+            throw Problem.of(new Answer.Unknown());
+        } else {
+            reactor.loop().schedule(SETTING_POLL_MS, () -> run(() -> awaitPlacement(version, pollsLeft - 1, then)));
+        }
+    }
+
+    /** Like {@link #write}, for a query. */
+    public void read(Shard shard, Encodable query, Consumer<Decoder> then) {
+        reactor.router().read(shard.id(), query, 0, answer -> run(() -> then.accept(open(answer))));
+    }
+
+    /** Asks every shard of a kind, and gives the answers in the shards' order. */
+    public void readAll(String kind, Encodable query, Consumer<List<Decoder>> then) {
+        readEach(placement().shards(kind), query, then);
+    }
+
+    /** @param shards in the order of their ids, which is that of the answers */
+    public void readEach(List<Shard> shards, Encodable query, Consumer<List<Decoder>> then) {
+        Map<Integer, Decoder> answers = new TreeMap<>();
+        for (Shard shard : shards) {
+            read(shard, query, answer -> {
+                answers.put(shard.id(), answer);
+                if (answers.size() == shards.size()) {
+                    then.accept(List.copyOf(answers.values()));
+                }
+            });
+        }
+    }
+
+    /** The body of an answer that has no verdict in front. */
+    public static Decoder body(Answer answer) {
+        if (answer instanceof Answer.Ok ok) {
+            return ok.body();
+        }
+        throw Problem.of(answer);
+    }
+
+    /** The body of an answer, after its verdict. */
+    public static Decoder open(Answer answer) {
+        Decoder body = body(answer);
+        Verdict verdict = body.choice(Verdict.ALL);
+        if (verdict != Verdict.OK) {
+            throw verdict == Verdict.ALREADY_PAID ? Problem.alreadyPaid(body.text()) : Problem.of(verdict);
+        }
+        return body;
+    }
+
+    public void json(int status, Consumer<JsonGenerator> fields) {
+        respond(new Response(status, Headers.JSON, Json.object(fields)));
+    }
+
+    /** Only the first answer counts. */
+    public void respond(Response response) {
+        if (!answered) {
+            answered = true;
+            log.answered(this, route, response.status(), reactor.loop().nowMs() - startedMs);
+            respond.accept(response);
+        }
+    }
+
+    /** Like {@link #run}, from another reactor. */
+    public void resume(Runnable step) {
+        reactor.loop().execute(() -> run(step));
+    }
+
+    /** Runs one step. Nothing here holds any of a shard's state, so a bug fails this request and not the node. */
+    public void run(Runnable step) {
+        try {
+            step.run();
+        } catch (Problem problem) {
+            if (!answered) {
+                log.refused(this, route, problem);
+            }
+            respond(problem.toResponse());
+        } catch (RuntimeException bug) {
+            log.failed(this, route, bug);
+            respond(new Problem(500, "internal_error", "the node's log has the cause").toResponse());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package pay.tessaly.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Sha256;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.View;
+
+/** Recognises keys on one reactor, for one hash a request. Only hashes are compared, so the timing gives no key away. */
+public final class Keyring {
+    private static final String SCHEME = "Bearer ";
+
+    private final View view;
+    private final MessageDigest digest = Sha256.newDigest();
+    private final ByteBuffer rootHash;
+    private final Map<ByteBuffer, ApiKey> byHash = new HashMap<>();
+    private @Nullable Placement loadedFrom;
+
+    public Keyring(View view, String adminKey) {
+        this.view = view;
+        rootHash = hash(adminKey);
+        byHash.put(rootHash, ApiKey.ROOT);
+    }
+
+    /** The key in an Authorization header, or null if it is unknown or revoked. */
+    public @Nullable ApiKey find(@Nullable String header) {
+        if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            return null;
+        }
+        Placement newest = view.settings().newest();
+        if (newest != null && newest != loadedFrom) {
+            load(newest);
+        }
+        return byHash.get(hash(header.substring(SCHEME.length())));
+    }
+
+    private void load(Placement placement) {
+        loadedFrom = placement;
+        byHash.clear();
+        for (ApiKey key : ApiKey.all(placement.settings())) {
+            if (key.state() != ApiKey.State.REVOKED) {
+                byHash.put(ByteBuffer.wrap(HexFormat.of().parseHex(key.sha256())), key);
+            }
+        }
+        byHash.put(rootHash, ApiKey.ROOT);
+    }
+
+    private ByteBuffer hash(String key) {
+        return ByteBuffer.wrap(digest.digest(key.getBytes(UTF_8)));
+    }
+}

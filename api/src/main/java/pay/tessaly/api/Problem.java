@@ -1,0 +1,103 @@
+package pay.tessaly.api;
+
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Verdict;
+
+/** An error answer, as RFC 9457 has it. Throwing one ends a request. Its detail never repeats what the client sent as a value. */
+public final class Problem extends RuntimeException {
+    private static final String TYPE = "application/problem+json";
+    private static final Headers FINAL = Headers.of("content-type", TYPE);
+    private static final Headers RETRIABLE = Headers.of("content-type", TYPE, "retry-after", "1");
+    private static final Headers CHALLENGE = Headers.of("content-type", TYPE, "www-authenticate", "Bearer");
+
+    private static final int MAX_SHOWN_CHARS = 80;
+
+    private Headers headers;
+    private final int status;
+    private final String code;
+
+    public Problem(int status, String code, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.code = code;
+        headers = isRetriable() ? RETRIABLE : status == 401 ? CHALLENGE : FINAL;
+    }
+
+    public static Problem invalid(String field, String rule) {
+        return new Problem(422, "invalid_field", field + ' ' + rule);
+    }
+
+    /** @param what a field or a query parameter */
+    static Problem unknown(String name, String what) {
+        String shown = name.substring(0, Math.min(name.length(), MAX_SHOWN_CHARS));
+        return new Problem(422, "unknown_field", shown + " is not a known " + what);
+    }
+
+    static Problem methodNotAllowed(String allowed) {
+        Problem problem = new Problem(405, "method_not_allowed", "this path takes only " + allowed);
+        problem.headers = Headers.of("content-type", TYPE, "allow", allowed);
+        return problem;
+    }
+
+    public static Problem notFound(String detail) {
+        return new Problem(404, "not_found", detail);
+    }
+
+    public static Problem unavailable(String detail) {
+        return new Problem(503, "unavailable", detail);
+    }
+
+    static Problem alreadyPaid(String breakId) {
+        return new Problem(
+                409,
+                "already_paid",
+                "this payout was paid before a restore, and break " + breakId
+                        + " records it; don't pay it under a new id");
+    }
+
+    /** For any answer but {@code Ok}. */
+    static Problem of(Answer answer) {
+        if (answer instanceof Answer.Refused(boolean overloaded, String detail)) {
+            return overloaded ? new Problem(429, "overloaded", detail) : unavailable(detail);
+        }
+        return new Problem(504, "outcome_unknown", "the request may have been saved; send it again");
+    }
+
+    static Problem of(Verdict verdict) {
+        return switch (verdict) {
+            case NOT_FOUND -> notFound("there is no such resource");
+            case ID_REUSED -> new Problem(409, "id_reused", "this id was used for a different request");
+            case ALREADY_COMPLETED ->
+                new Problem(409, "already_completed", "the checkout's completion is decided; refund it instead");
+            case ALREADY_COMPENSATED ->
+                new Problem(409, "already_compensated", "the checkout's compensation is decided");
+            case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
+            case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
+            case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
+            case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
+            case OK, WOULD_FAIL -> throw new IllegalArgumentException("not a problem");
+        };
+    }
+
+    int status() {
+        return status;
+    }
+
+    boolean isRetriable() {
+        return status == 429 || status == 503 || status == 504;
+    }
+
+    Response toResponse() {
+        boolean retriable = isRetriable();
+        return new Response(
+                status,
+                headers,
+                Json.object(json -> json.writeNumberProperty("status", status)
+                        .writeStringProperty("code", code)
+                        .writeStringProperty("detail", getMessage())
+                        .writeBooleanProperty("retriable", retriable)));
+    }
+}

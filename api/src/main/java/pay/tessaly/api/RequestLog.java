@@ -1,0 +1,85 @@
+package pay.tessaly.api;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
+import pay.tessaly.engine.metrics.EventLog;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.shard.Ids;
+
+/** Counts one reactor's answers, and logs those that an operator may have to explain. */
+final class RequestLog {
+    private static final Logger ACCESS = LoggerFactory.getLogger(RequestLog.class);
+
+    /** A route, as this reactor counts it. */
+    record Counted(Route route, String[] segments, Meters.RouteMeter meter) {}
+
+    private final Meters meters;
+    private final boolean logsAll;
+    private final Meters.RouteMeter unrouted;
+
+    RequestLog(Meters meters, boolean logsAll) {
+        this.meters = meters;
+        this.logsAll = logsAll;
+        unrouted = meters.route("other", "other");
+    }
+
+    Counted count(Route route) {
+        return new Counted(route, route.path().split("/", -1), meters.route(route.method(), route.path()));
+    }
+
+    void answered(Exchange exchange, @Nullable Counted route, int status, long durationMs) {
+        Meters.RouteMeter meter = route == null ? unrouted : route.meter;
+        meter.answered(status);
+        if (!exchange.request().target().contains("wait=")) {
+            meter.took(durationMs);
+        }
+        if (logsAll) {
+            describe(ACCESS.atInfo().addKeyValue("event", "request"), exchange, route)
+                    .addKeyValue("status", status)
+                    .addKeyValue("duration_ms", durationMs)
+                    .log("a request was answered");
+        }
+    }
+
+    /** A 4xx about the request's content isn't logged: its detail may name a field that the client made up. */
+    void refused(Exchange exchange, @Nullable Counted route, Problem problem) {
+        boolean denied = problem.status() == 401 || problem.status() == 403;
+        boolean probe = route != null && route.route.access() == Route.Access.OPEN;
+        if (probe || !(denied || problem.isRetriable())) {
+            return;
+        }
+        String cause = String.valueOf(problem.getMessage());
+        if (!denied) {
+            meters.refused(problem.status(), cause);
+        }
+        LoggingEventBuilder line =
+                meters.log().line(denied ? EventLog.Event.REQUEST_DENIED : EventLog.Event.REQUEST_REFUSED);
+        if (line != null) {
+            describe(line, exchange, route)
+                    .addKeyValue("status", problem.status())
+                    .log(cause);
+        }
+    }
+
+    void failed(Exchange exchange, @Nullable Counted route, RuntimeException bug) {
+        LoggingEventBuilder line = meters.log().line(EventLog.Event.REQUEST_FAILED);
+        if (line != null) {
+            describe(line, exchange, route).setCause(bug).log("a request failed");
+        }
+    }
+
+    /** The route stands in for the URL, in which a confused client might have put a secret. */
+    private static LoggingEventBuilder describe(LoggingEventBuilder line, Exchange exchange, @Nullable Counted route) {
+        LoggingEventBuilder known =
+                EventLog.with(EventLog.with(line, "key", exchange.keyName()), "trace_id", exchange.traceId());
+        if (route == null) {
+            return known;
+        }
+        String path = route.route.path();
+        String checkout = path.startsWith("/v1/checkouts/{") ? exchange.target().rawSegment(3) : "";
+        return EventLog.with(known, "checkout", Ids.isValid(checkout) ? checkout : null)
+                .addKeyValue("route", route.route.method() + ' ' + path);
+    }
+}

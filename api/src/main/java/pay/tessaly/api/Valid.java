@@ -1,0 +1,48 @@
+package pay.tessaly.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Currency;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.shard.Ids;
+
+/** The rules for ids, currencies and payment methods, wherever in a request they stand. */
+public final class Valid {
+
+    private static final int MAX_TOKEN_CHARS = 255;
+    private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private Valid() {}
+
+    public static String id(String field, String text) {
+        if (!Ids.isValid(text)) {
+            throw Problem.invalid(field, "must be 1 to 64 characters of A-Za-z0-9_.- and start with a letter or digit");
+        }
+        return text;
+    }
+
+    public static String currency(String field, @Nullable String text) {
+        String code = text == null ? "" : text.toUpperCase(Locale.ROOT);
+        if (!CURRENCIES.contains(code)) {
+            throw Problem.invalid(field, "must be an ISO 4217 code, such as USD");
+        }
+        return code;
+    }
+
+    public static String paymentMethod(String field, String text) {
+        if (text.isEmpty()
+                || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS
+                || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
+            throw Problem.invalid(field, "must be 1 to 255 characters");
+        }
+        if (CardNumbers.occursIn(text)) {
+            throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
+        }
+        return text;
+    }
+}

@@ -1,0 +1,156 @@
+package pay.tessaly.api;
+
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.FinishTime;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+import tools.jackson.core.JsonGenerator;
+
+/** How sagas and entries look in JSON. */
+public final class Views {
+    private Views() {}
+
+    public static void checkout(Checkout checkout, JsonGenerator json) {
+        checkoutWithoutToken(checkout, json);
+        json.writeStringProperty("payment_method", checkout.order().paymentMethod());
+    }
+
+    public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {
+        Order order = checkout.order();
+        String status = switch (checkout.phase()) {
+            case AUTHORIZING -> "pending";
+            case HELD, CAPTURING, POSTING -> "authorized";
+            case COMPLETED -> "completed";
+            case UNDOING -> "compensating";
+            case COMPENSATED -> "compensated";
+        };
+        state(
+                checkout.key(),
+                checkout,
+                status,
+                checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
+                json);
+        json.writeStringProperty("shopper", order.shopper()).writeStringProperty("currency", order.currency());
+        json.writeNumberProperty("timeout_s", order.timeoutS());
+        json.writeStringProperty("capture", order.manualCapture() ? "manual" : "automatic")
+                .writeArrayPropertyStart("legs");
+        for (int i = 0; i < order.legs().size(); i++) {
+            Order.Leg leg = order.legs().get(i);
+            split(leg.split(), json.writeStartObject().writeStringProperty("seller", leg.seller()));
+            json.writeStringProperty("status", legStatus(checkout, i)).writeEndObject();
+        }
+        json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
+        if (checkout.awaitsCaptureRequest()) {
+            json.writeStringProperty("hold_expires_at", Json.time(checkout.dueMs()));
+        }
+        if (checkout.isFinal()) {
+            json.writeStringProperty("finished_at", Json.time(checkout.changedAtMs()));
+        }
+    }
+
+    private static String legStatus(Checkout checkout, int leg) {
+        Step capture = checkout.steps().capture(leg);
+        if (capture.hasSucceeded()) {
+            Step reversal = checkout.steps().reversal(leg);
+            return reversal.hasSucceeded() || reversal.isWaived() ? "reversed" : "captured";
+        }
+        if (capture.isDeclined()) {
+            return "declined";
+        }
+        return capture.isUnused() && checkout.reason() != Checkout.Reason.NONE ? "canceled" : "pending";
+    }
+
+    public static void refund(Refund refund, JsonGenerator json) {
+        boolean failed = refund.isFinal() && refund.phase() != Refund.Phase.SUCCEEDED;
+        transfer(refund, refund.phase(), failed, json);
+        json.writeStringProperty("checkout", Saga.ownerOf(refund.key())).writeStringProperty("seller", refund.seller());
+        split(refund.split(), json.writeStringProperty("currency", refund.currency()));
+        json.writeStringProperty("created_at", Json.time(refund.createdAtMs()));
+        finishedAt(refund.finishedAtMs(), json);
+    }
+
+    public static void payout(Payout payout, JsonGenerator json) {
+        boolean failed = payout.isFinal() && !payout.step().hasSucceeded();
+        transfer(payout, payout.phase(), failed, json);
+        json.writeStringProperty("seller", Saga.ownerOf(payout.key()))
+                .writeStringProperty("currency", payout.currency());
+        json.writeNumberProperty("amount", payout.amount())
+                .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
+        finishedAt(payout.finishedAtMs(), json);
+        if (payout.returnedAmount() > 0) {
+            json.writeNumberProperty("returned_amount", payout.returnedAmount());
+        }
+    }
+
+    private static void finishedAt(long atMs, JsonGenerator json) {
+        if (atMs != FinishTime.UNKNOWN) {
+            json.writeStringProperty("finished_at", Json.time(atMs));
+        }
+    }
+
+    /** A failed phase is shown as the reason. */
+    private static void transfer(Saga saga, Enum<?> phase, boolean failed, JsonGenerator json) {
+        state(Saga.idOf(saga.key()), saga, failed ? "failed" : Json.name(phase), failed ? Json.name(phase) : "", json);
+    }
+
+    private static void state(String id, Saga saga, String status, String reason, JsonGenerator json) {
+        json.writeStringProperty("id", id)
+                .writeStringProperty("status", status)
+                .writeNumberProperty("version", saga.version());
+        Json.optional(json, "reason", reason);
+    }
+
+    private static void split(Split split, JsonGenerator json) {
+        json.writeNumberProperty("amount", split.amount())
+                .writeNumberProperty("fee", split.fee())
+                .writeNumberProperty("tax", split.tax());
+    }
+
+    private static String transferField(Entry entry) {
+        return switch (entry.kind()) {
+            case ADJUSTMENT -> "adjustment";
+            case TAX_REMITTED -> "remittance";
+            default -> entry.checkout().isEmpty() ? "payout" : "refund";
+        };
+    }
+
+    public static String entryId(int ledgerShard, long position) {
+        return "e" + ledgerShard + '-' + position;
+    }
+
+    public static void entry(int ledgerShard, long position, PostedEntry posted, JsonGenerator json) {
+        Entry entry = posted.entry();
+        json.writeStringProperty("id", entryId(ledgerShard, position))
+                .writeStringProperty("kind", Json.name(entry.kind()));
+        json.writeStringProperty("currency", entry.currency())
+                .writeStringProperty("posted_at", Json.time(posted.postedAtMs()));
+        Json.optional(json, "seller", entry.seller());
+        Json.optional(json, "checkout", entry.checkout());
+        if (entry.kind().isAboutBreak()) {
+            String[] label = entry.transfer().split(":");
+            json.writeStringProperty("break", label[0]).writeStringProperty("cause", label[1]);
+        } else {
+            Json.optional(json, transferField(entry), entry.transfer());
+        }
+        Adjustment adjustment = entry.adjustment();
+        if (adjustment != null) {
+            json.writeStringProperty("reason", adjustment.reason()).writeStringProperty("key", adjustment.keyName());
+        }
+        Json.optional(json, "gateway_operation", entry.operation());
+        Json.objects(
+                json,
+                "postings",
+                entry.postings(),
+                posting -> json.writeStringProperty("account", posting.account().nameFor(entry.seller()))
+                        .writeNumberProperty("debit", posting.debit())
+                        .writeNumberProperty("credit", posting.credit()));
+    }
+}

@@ -1,0 +1,138 @@
+package pay.tessaly.api.access;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.WebhookSecret;
+
+/** The secrets that the gateway's callbacks may be signed with: the current one and, for a while, the one before. */
+public final class CallbackSecrets {
+    private static final Logger LOG = LoggerFactory.getLogger(CallbackSecrets.class);
+    private static final String SETTING = "webhook-secret";
+    private static final long USUAL_OVERLAP_S = 24 * 3600;
+    private static final long MAX_OVERLAP_S = 30 * USUAL_OVERLAP_S;
+
+    /** In place of a sealed secret: {@code TPAY_WEBHOOK_SECRET}. */
+    private static final String CONFIGURED = "-";
+
+    private static final String NEVER_ROTATED = CONFIGURED + ' ' + CONFIGURED + " 0";
+
+    /** In place of a sealed secret: one that signs nothing. */
+    private static final String NONE = "?";
+
+    /** For a restored cluster, whose secret may have leaked and been replaced since. It polls until it is given one. */
+    public static final Map<String, String> DISTRUSTED = Map.of(SETTING, NONE + ' ' + NONE + " 0");
+
+    private record Opened(
+            String setting,
+            @Nullable WebhookSecret current,
+            @Nullable WebhookSecret previous,
+            long previousUntilMs) {}
+
+    private final WebhookSecret configured;
+    private final Seal seal;
+    private volatile Opened opened;
+
+    public CallbackSecrets(WebhookSecret configured, Seal seal) {
+        this.configured = configured;
+        this.seal = seal;
+        opened = new Opened(NEVER_ROTATED, configured, configured, 0);
+    }
+
+    public boolean haveSigned(Exchange exchange) {
+        String setting = setting(exchange);
+        Opened now = opened;
+        if (!now.setting.equals(setting)) {
+            String[] fields = setting.split(" ");
+            now = new Opened(setting, open(fields[0]), open(fields[1]), Long.parseLong(fields[2]));
+            opened = now;
+        }
+        long wallMs = exchange.reactor().loop().wallMs();
+        return hasSigned(now.current, exchange, wallMs)
+                || (wallMs < now.previousUntilMs && hasSigned(now.previous, exchange, wallMs));
+    }
+
+    private static boolean hasSigned(@Nullable WebhookSecret secret, Exchange exchange, long wallMs) {
+        return secret != null && secret.hasSigned(exchange.request(), wallMs);
+    }
+
+    private @Nullable WebhookSecret open(String sealed) {
+        if (sealed.equals(NONE)) {
+            return null;
+        }
+        if (sealed.equals(CONFIGURED)) {
+            return configured;
+        }
+        String written = seal.open(sealed);
+        if (written == null) {
+            // TPAY_WEBHOOK_SECRET can't stand in: it may be the very secret that the rotation retired.
+            LOG.warn(
+                    "a webhook secret was saved under another TPAY_CLUSTER_SECRET, so callbacks that are signed with it"
+                            + " are refused; run `tpay rotate-webhook-secret` with the gateway's present one");
+            return null;
+        }
+        return new WebhookSecret(written);
+    }
+
+    public Route route() {
+        return new Route("PUT", "/v1/gateway/webhook-secret", Route.Access.ADMIN, this::rotate);
+    }
+
+    /**
+     * Giving the current secret again only changes the overlap, so a retry can't push the previous one out. Nor can it
+     * bring that one back once its overlap has ended.
+     */
+    private void rotate(Exchange exchange) {
+        Fields body = exchange.body(Set.of("secret", "overlap_s"));
+        String secret = body.text("secret");
+        try {
+            var _ = new WebhookSecret(secret);
+        } catch (IllegalArgumentException _) {
+            throw body.invalid("secret", "must be whsec_ and then its bytes in base64");
+        }
+        long wallMs = exchange.reactor().loop().wallMs();
+        long untilMs = wallMs + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
+        String previous = untilMs == wallMs ? NONE : previous(setting(exchange).split(" "), secret, wallMs);
+        exchange.configure(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs, () -> {
+            LOG.info("the key {} rotated the webhook secret", exchange.keyName());
+            Runnable answer = () ->
+                    exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
+            if (untilMs == wallMs) {
+                exchange.onceOldSettingsExpire(answer);
+            } else {
+                answer.run();
+            }
+        });
+    }
+
+    /** The sealed secret that overlaps with a new one. */
+    private String previous(String[] before, String secret, long wallMs) {
+        if (Set.of(CONFIGURED, NONE).contains(before[0])) {
+            return before[0];
+        }
+        String current = seal.open(before[0]);
+        if (secret.equals(current)) {
+            return wallMs < Long.parseLong(before[2]) ? before[1] : NONE;
+        }
+        return current == null ? NONE : before[0];
+    }
+
+    private static String setting(Exchange exchange) {
+        if (!exchange.hasCurrentSettings()) {
+            throw Problem.unavailable("this node is out of touch with the cluster, so its webhook secret may be old");
+        }
+        return requireNonNull(exchange.reactor().view().settings().newest())
+                .settings()
+                .getOrDefault(SETTING, NEVER_ROTATED);
+    }
+}

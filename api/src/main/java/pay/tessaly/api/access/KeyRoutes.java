@@ -1,0 +1,112 @@
+package pay.tessaly.api.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.ApiKey;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Scope;
+import pay.tessaly.base.Sha256;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** Making, listing, revoking and reinstating keys. */
+public final class KeyRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyRoutes.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int KEY_BYTES = 32;
+
+    /** Revoked ones count, since every node holds them all. */
+    private static final int MAX_KEYS = 2000;
+
+    public static final List<Route> ALL = List.of(
+            new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
+            new Route("GET", "/v1/keys", Route.Access.ADMIN, KeyRoutes::list),
+            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke),
+            new Route("POST", "/v1/keys/{name}/reinstate", Route.Access.ADMIN, KeyRoutes::reinstate));
+
+    private KeyRoutes() {}
+
+    private static void create(Exchange exchange) {
+        Fields body = exchange.body(Set.of("name", "scope"));
+        String name = body.id("name");
+        Scope scope = Scope.of(body.text("scope"));
+        if (scope == null) {
+            throw body.invalid("scope", "must be checkout, finance, read-only or admin");
+        }
+        if (name.equals(ApiKey.ROOT.name()) || exists(exchange, name)) {
+            throw new Problem(409, "name_taken", "a key has or had this name; choose another");
+        }
+        if (keys(exchange).size() >= MAX_KEYS) {
+            throw new Problem(409, "too_many_keys", "a cluster holds at most " + MAX_KEYS + " keys");
+        }
+        byte[] random = new byte[KEY_BYTES];
+        RANDOM.nextBytes(random);
+        String secret = "tpk_" + HexFormat.of().formatHex(random);
+        String hash = HexFormat.of().formatHex(Sha256.newDigest().digest(secret.getBytes(UTF_8)));
+        ApiKey key = new ApiKey(name, scope, hash, exchange.reactor().loop().wallMs(), ApiKey.State.LIVE);
+        exchange.configure(key.setting(), key.value(), () -> {
+            LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
+            exchange.json(200, json -> show(key, json.writeStringProperty("key", secret)));
+        });
+    }
+
+    private static void list(Exchange exchange) {
+        exchange.json(200, json -> Json.objects(json, "keys", keys(exchange), key -> show(key, json)));
+    }
+
+    private static void revoke(Exchange exchange) {
+        String name = exchange.id(3, "name");
+        if (name.equals(ApiKey.ROOT.name())) {
+            throw Problem.invalid("name", "is TPAY_ADMIN_KEY; restart the nodes with another to replace it");
+        }
+        exchange.configure(ApiKey.revocation(find(exchange, name).name()), "yes", () -> {
+            LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
+            exchange.onceOldSettingsExpire(() -> exchange.json(
+                    200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true)));
+        });
+    }
+
+    private static void reinstate(Exchange exchange) {
+        String name = exchange.id(3, "name");
+        if (find(exchange, name).state() == ApiKey.State.REVOKED) {
+            throw new Problem(409, "key_revoked", "a revocation is final; make a new key");
+        }
+        exchange.configure(ApiKey.suspension(name), "", () -> {
+            LOG.info("the key {} reinstated the key {}", exchange.keyName(), name);
+            ApiKey key = find(exchange, name);
+            exchange.json(200, json -> show(key, json));
+        });
+    }
+
+    private static ApiKey find(Exchange exchange, String name) {
+        return keys(exchange).stream()
+                .filter(key -> key.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> Problem.notFound("no key has this name"));
+    }
+
+    private static boolean exists(Exchange exchange, String name) {
+        return keys(exchange).stream().anyMatch(key -> key.name().equals(name));
+    }
+
+    private static List<ApiKey> keys(Exchange exchange) {
+        return ApiKey.all(exchange.placement().settings());
+    }
+
+    private static void show(ApiKey key, JsonGenerator json) {
+        json.writeStringProperty("name", key.name())
+                .writeStringProperty("scope", key.scope().label())
+                .writeStringProperty("created_at", Json.time(key.createdAtMs()))
+                .writeBooleanProperty("revoked", key.state() == ApiKey.State.REVOKED)
+                .writeBooleanProperty("suspended", key.state() == ApiKey.State.SUSPENDED);
+    }
+}

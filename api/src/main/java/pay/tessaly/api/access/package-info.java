@@ -1,0 +1,2 @@
+/** The calls that manage keys and secrets. */
+package pay.tessaly.api.access;

@@ -1,0 +1,210 @@
+package pay.tessaly.api.backup;
+
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryQuery;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.recovery.RecoveryStatus;
+import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Saga;
+import tools.jackson.core.JsonGenerator;
+
+/** The calls that take a restored cluster through its {@link RecoveryStage}s. Each can be repeated. */
+public final class RestoreRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreRoutes.class);
+    private static final int MAX_SHOWN = 100;
+
+    public static final List<Route> ALL = List.of(
+            new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
+            new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, RestoreRoutes::promote),
+            new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
+            new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail),
+            new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
+            new Route("DELETE", "/v1/restore", Route.Access.ADMIN, RestoreRoutes::finish));
+
+    private RestoreRoutes() {}
+
+    private static void show(Exchange exchange) {
+        requireRestored(exchange);
+        long backupAtMs = RecoveryStage.backupAtMs(exchange.placement());
+        RecoveryProgress.read(
+                exchange,
+                progress -> exchange.json(200, json -> {
+                    writeStage(exchange, json)
+                            .writeStringProperty("backup_taken_at", Json.time(backupAtMs))
+                            .writeBooleanProperty("caught_up", progress.isCaughtUp())
+                            .writeBooleanProperty("can_resume", progress.isComplete())
+                            .writeBooleanProperty("can_fail", progress.absenceIsProof())
+                            .writeNumberProperty(
+                                    "open_payout_breaks", progress.standing().openPayoutBreaks())
+                            .writeNumberProperty("unsent_count", progress.unsent());
+                    List<RecoveryStatus.Unsent> shown = progress.shards().stream()
+                            .flatMap(shard -> shard.examples().stream())
+                            .limit(MAX_SHOWN)
+                            .toList();
+                    Json.objects(
+                            json,
+                            "unsent",
+                            shown,
+                            each -> json.writeStringProperty(
+                                            "type", Json.name(each.ref().kind()))
+                                    .writeStringProperty(
+                                            "id",
+                                            Saga.key(
+                                                    each.ref().owner(),
+                                                    each.ref().part()))
+                                    .writeStringProperty("currency", each.currency())
+                                    .writeNumberProperty("amount", each.amount()));
+                }));
+    }
+
+    private static void promote(Exchange exchange) {
+        lift(exchange, Intake.CHECKOUTS, () -> exchange.json(200, json -> writeStage(exchange, json)));
+    }
+
+    private static void book(Exchange exchange) {
+        requirePromoted(exchange);
+        LostPayments.book(exchange, lost -> showBooked(exchange, lost));
+    }
+
+    private static void showBooked(Exchange exchange, LostPayments lost) {
+        exchange.json(
+                200,
+                json -> writeStage(exchange, json)
+                        .writeNumberProperty("booked", lost.booked())
+                        .writeNumberProperty("posting", lost.posting())
+                        .writeNumberProperty(
+                                "overstated_count", lost.overstated().size())
+                        .writePOJOProperty(
+                                "overstated",
+                                lost.overstated().keySet().stream()
+                                        .limit(MAX_SHOWN)
+                                        .toList()));
+    }
+
+    private static void fail(Exchange exchange) {
+        requirePromoted(exchange);
+        Fields body = exchange.body(Set.of("ids", "which"));
+        if (body.has("ids") == body.has("which")
+                || (body.has("which") && !body.text("which").equals("all"))) {
+            throw body.invalid("ids", "must list what to fail, unless which is all");
+        }
+        var query = new RecoveryQuery.FailUnsent(body.has("ids") ? body.texts("ids") : List.of());
+        exchange.readEach(
+                ShardKinds.shards(exchange.placement()),
+                new Query.OfRecovery(query),
+                answers -> exchange.json(
+                        200,
+                        json -> json.writeNumberProperty(
+                                "failed",
+                                answers.stream().mapToInt(Decoder::count).sum())));
+    }
+
+    /**
+     * The gateway lists no pending payout, and a request that failed in the lost history looks just like a new one. So
+     * by this call an operator says that the clients have sent everything again; the rest is checked here.
+     */
+    private static void resume(Exchange exchange) {
+        requirePromoted(exchange);
+        Fields body = exchange.body(Set.of("unsent"));
+        boolean sendsUnsent = body.has("unsent");
+        if (sendsUnsent && !body.text("unsent").equals("send")) {
+            throw body.invalid("unsent", "must be send");
+        }
+        if (stage(exchange) != RecoveryStage.REPLAYING) {
+            LostPayments.book(exchange, lost -> holdOverstated(exchange, lost, () -> showBooked(exchange, lost)));
+            return;
+        }
+        RecoveryProgress.read(exchange, progress -> {
+            if (!progress.isComplete()) {
+                throw Problem.unavailable("reconciliation has yet to see all that the lost cluster did");
+            }
+            LostPayments.book(exchange, lost -> {
+                if (lost.posting() > 0) {
+                    throw Problem.unavailable(lost.posting() + " lost payments are still being booked");
+                }
+                if (progress.unsent() > 0 && !sendsUnsent) {
+                    throw new Problem(
+                            409,
+                            "undecided",
+                            progress.unsent() + " open refunds and payouts aren't at the gateway;"
+                                    + " `tpay recover` lists them, and says how to fail or send them");
+                }
+                Runnable payouts = () -> lift(exchange, Intake.PAYOUTS, () -> showBooked(exchange, lost));
+                holdOverstated(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts));
+            });
+        });
+    }
+
+    private static void holdOverstated(Exchange exchange, LostPayments lost, Runnable then) {
+        String prefix = "restore-" + Long.toString(exchange.placement().clusterId(), Character.MAX_RADIX) + '-';
+        Fanout.forEach(
+                lost.overstated().entrySet(),
+                (each, done) -> exchange.write(
+                        exchange.placement().owner(ShardKinds.LEDGER, each.getKey()),
+                        new LedgerCommand.OfFinance(new FinanceCommand.PlaceHold(
+                                each.getKey(),
+                                prefix + each.getValue(),
+                                "the balance may lack the payment in break " + each.getValue()
+                                        + ", which a restore lost",
+                                exchange.keyName())),
+                        _ -> done.run()),
+                then);
+    }
+
+    private static void finish(Exchange exchange) {
+        if (stage(exchange).compareTo(RecoveryStage.SEARCHING) < 0) {
+            throw new Problem(409, "not_reconciled", "run `tpay recover --resume` first");
+        }
+        exchange.configure(
+                RecoveryStage.SETTING,
+                "",
+                () -> exchange.json(200, json -> json.writeBooleanProperty("searching", false)));
+    }
+
+    /** An operator's own pause stays. */
+    private static void lift(Exchange exchange, Intake kind, Runnable then) {
+        if (!RestoredSettings.pauses(exchange.placement(), kind)) {
+            then.run();
+            return;
+        }
+        exchange.configure(kind.setting(), RestoredSettings.lifted(exchange.placement(), kind), () -> {
+            LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
+            then.run();
+        });
+    }
+
+    private static void requireRestored(Exchange exchange) {
+        if (stage(exchange) == RecoveryStage.LIVE) {
+            throw Problem.notFound("this cluster isn't recovering from a restore");
+        }
+    }
+
+    private static void requirePromoted(Exchange exchange) {
+        requireRestored(exchange);
+        if (stage(exchange) == RecoveryStage.STANDBY) {
+            throw new Problem(409, "not_promoted", "stop the original for good, and run `tpay promote` first");
+        }
+    }
+
+    private static RecoveryStage stage(Exchange exchange) {
+        return RecoveryStage.of(exchange.placement());
+    }
+
+    private static JsonGenerator writeStage(Exchange exchange, JsonGenerator json) {
+        return json.writeStringProperty("stage", Json.name(stage(exchange)));
+    }
+}

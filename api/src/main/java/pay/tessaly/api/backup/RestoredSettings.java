@@ -1,0 +1,51 @@
+package pay.tessaly.api.backup;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.api.ApiKey;
+import pay.tessaly.api.RestorePoint;
+import pay.tessaly.api.access.CallbackSecrets;
+import pay.tessaly.backoffice.events.WebhookSuspension;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.Intake;
+
+/** The settings that a restored cluster starts with. */
+public final class RestoredSettings {
+    private static final String BY_OPERATOR = "yes";
+
+    private RestoredSettings() {}
+
+    /** Any credential or webhook may have been withdrawn since the backup, so none works until an admin vouches for it. */
+    public static Map<String, String> of(Manifest backup) {
+        Placement old = backup.placement();
+        Map<String, String> settings = new TreeMap<>(ApiKey.suspendAll(old.settings()));
+        settings.putAll(CallbackSecrets.DISTRUSTED);
+        settings.putAll(WebhookSuspension.ofAll(old));
+        settings.put(RecoveryStage.SETTING, Long.toString(backup.takenAtMs()));
+        for (Intake kind : Intake.values()) {
+            settings.put(kind.setting(), pause(!lifted(old, kind).isEmpty()));
+        }
+        Map<Integer, Long> ends = new HashMap<>();
+        backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));
+        new RestorePoint(old.clusterId(), backup.takenAtMs(), ends).addTo(old, settings);
+        return settings;
+    }
+
+    /** Whether the restore's own pause is in force. */
+    public static boolean pauses(Placement placement, Intake kind) {
+        return RecoveryStage.isOwnPause(placement.settings(), kind.setting());
+    }
+
+    /** The value of the restore's pause, with or without an operator's beneath it. */
+    public static String pause(boolean byOperatorToo) {
+        return RecoveryStage.PAUSE + (byOperatorToo ? ',' + BY_OPERATOR : "");
+    }
+
+    /** The setting's value once the restore's pause is taken off. */
+    static String lifted(Placement placement, Intake kind) {
+        return placement.settings().getOrDefault(kind.setting(), "").endsWith(BY_OPERATOR) ? BY_OPERATOR : "";
+    }
+}

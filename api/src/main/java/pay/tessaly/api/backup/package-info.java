@@ -1,0 +1,2 @@
+/** The calls of backup and restore. */
+package pay.tessaly.api.backup;

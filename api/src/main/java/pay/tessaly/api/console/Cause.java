@@ -1,0 +1,75 @@
+package pay.tessaly.api.console;
+
+import java.util.Comparator;
+import java.util.List;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.CallProgress;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** Why an open payment isn't final yet. Of several that apply, the first is the one to tell. */
+enum Cause {
+    NEEDS_OPERATOR("A request may have moved money, and nothing can prove that it didn't. "
+            + "Unless the gateway comes to answer it, ask the gateway's staff, and then use `tpay stuck settle`."),
+    GATEWAY_SEARCH_BEHIND("The gateway's search misses operations that are known to exist, "
+            + "so it can't show that this call moved no money. The call waits until the search has caught up."),
+    GATEWAY_MISMATCH("The gateway, or a proxy before it, showed an operation that isn't this call's. "
+            + "That settles nothing, and the gateway is asked again."),
+    GATEWAY_NOT_ANSWERING("The gateway hasn't answered, so money may or may not have moved. "
+            + "The call is repeated under the same key until the answer is definite."),
+    GATEWAY_ERROR("The gateway answers the call with an error. The operation is searched for, "
+            + "and gets a new key, or counts as declined, only once the old key provably moved no money."),
+    GATEWAY_RATE_LIMIT("The gateway is at its rate limit, and the call is waiting for its turn."),
+    GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
+    GATEWAY_CALL("A call to the gateway is under way, and its answer isn't overdue yet."),
+    LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
+    CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout.");
+
+    private final String explanation;
+
+    Cause(String explanation) {
+        this.explanation = explanation;
+    }
+
+    void show(long forMs, List<CallProgress> calls, Placement placement, JsonGenerator json) {
+        References references = new References(placement.clusterName());
+        json.writeObjectPropertyStart("waiting")
+                .writeStringProperty("cause", Json.name(this))
+                .writeStringProperty("detail", explanation)
+                .writeNumberProperty("for_ms", Math.max(0, forMs))
+                .writeNumberProperty("open_calls", calls.size())
+                .writePOJOProperty(
+                        "references",
+                        calls.stream()
+                                .map(call -> references.reference(call.ref()))
+                                .toList())
+                .writeEndObject();
+    }
+
+    static Cause of(List<CallProgress> calls, Cause withNoCall) {
+        return calls.stream().map(Cause::of).min(Comparator.naturalOrder()).orElse(withNoCall);
+    }
+
+    private static Cause of(CallProgress call) {
+        return switch (call.doubt()) {
+            case UNPROVABLE -> NEEDS_OPERATOR;
+            case SEARCH_BEHIND -> GATEWAY_SEARCH_BEHIND;
+            case MISMATCH -> GATEWAY_MISMATCH;
+            case NONE, NO_OUTCOME -> ofLastResult(call);
+        };
+    }
+
+    private static Cause ofLastResult(CallProgress call) {
+        return switch (call.lastResult()) {
+            case MISMATCH -> GATEWAY_MISMATCH;
+            case NO_ANSWER -> GATEWAY_NOT_ANSWERING;
+            case ERROR, REJECTED -> GATEWAY_ERROR;
+            case THROTTLED -> GATEWAY_RATE_LIMIT;
+            case PENDING -> GATEWAY_PENDING;
+            case NOT_FOUND -> call.outcomeUnknown() ? GATEWAY_ERROR : GATEWAY_CALL;
+            case SUCCEEDED, DECLINED -> GATEWAY_CALL;
+            case null -> call.activity() == CallProgress.Activity.QUEUED ? GATEWAY_RATE_LIMIT : GATEWAY_CALL;
+        };
+    }
+}

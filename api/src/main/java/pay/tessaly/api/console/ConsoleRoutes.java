@@ -1,0 +1,80 @@
+package pay.tessaly.api.console;
+
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.engine.metrics.NodeMeters;
+import pay.tessaly.engine.query.Inspection;
+import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+
+/** The console, and the calls that exist for it and for operators' scripts. */
+public final class ConsoleRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(ConsoleRoutes.class);
+    private static final int USUAL_MINOR_DIGITS = 2;
+
+    private ConsoleRoutes() {}
+
+    /** @param sandbox empty unless {@code tpay up} started this node */
+    public static List<Route> of(Node node, NodeMeters meters, List<Route> sandbox) {
+        PaymentLists lists = new PaymentLists(node);
+        List<Route> routes = new ArrayList<>(List.of(
+                new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty())),
+                new Route("GET", "/v1/overview", Access.READ, new Overview(node, meters)::serve),
+                new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck),
+                new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
+                new Route("GET", "/v1/recent-checkouts", Access.READ, lists::recent),
+                new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false)),
+                new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));
+        routes.add(SettleRoute.ROUTE);
+        routes.addAll(sandbox);
+        routes.addAll(Assets.ROUTES);
+        return routes;
+    }
+
+    private static void session(Exchange exchange, Node node, boolean sandbox) {
+        exchange.json(
+                200,
+                json -> json.writeStringProperty("key", exchange.keyName())
+                        .writeStringProperty("scope", exchange.key().scope().label())
+                        .writeStringProperty("cluster", exchange.placement().clusterName())
+                        .writeStringProperty("node", node.self().name())
+                        .writeBooleanProperty("sandbox", sandbox)
+                        .writePOJOProperty("minor_digits", unusualMinorDigits()));
+    }
+
+    /** Browsers know how prices are usually shown, which for some currencies isn't ISO 4217's minor unit. */
+    private static Map<String, Integer> unusualMinorDigits() {
+        Map<String, Integer> digits = new TreeMap<>();
+        for (Currency currency : Currency.getAvailableCurrencies()) {
+            if (currency.getDefaultFractionDigits() != USUAL_MINOR_DIGITS) {
+                digits.put(currency.getCurrencyCode(), Math.max(0, currency.getDefaultFractionDigits()));
+            }
+        }
+        return digits;
+    }
+
+    private static void inspect(Exchange exchange, boolean redrive) {
+        String id = exchange.id(3, "id");
+        exchange.read(
+                exchange.placement().owner(ShardKinds.CHECKOUT, id),
+                new Query.Inspect(new InspectionQuery.One(id, redrive)),
+                answer -> {
+                    if (redrive) {
+                        LOG.atInfo()
+                                .addKeyValue("checkout", id)
+                                .log("the key {} re-drove a checkout", exchange.keyName());
+                    }
+                    exchange.json(200, new TimelineView(exchange, Inspection.read(answer))::whole);
+                });
+    }
+}

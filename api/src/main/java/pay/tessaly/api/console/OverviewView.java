@@ -1,0 +1,157 @@
+package pay.tessaly.api.console;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.metrics.Metric;
+import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.metrics.Times;
+import pay.tessaly.engine.shard.Intake;
+import tools.jackson.core.JsonGenerator;
+
+/** The overview as JSON. Its readings come from {@link Rates}. */
+record OverviewView(long wallMs, Placement placement, List<String> answered, Readings readings, Overview.Books books) {
+    private static final String CHECKOUT = "/v1/checkouts/{id}";
+    private static final Set<String> FAILED_CALLS = Set.of("error", "throttled", "no_answer", "rejected", "mismatch");
+    private static final Set<String> BEHIND =
+            Set.of("loading", "waiting_for_peers", "halted", "catching_up", "no_leader");
+    private static final double DEGRADED_FROM = 0.02;
+    private static final double DOWN_FROM = 0.9;
+
+    void write(JsonGenerator json) {
+        json.writeStringProperty("at", Json.time(wallMs)).writeStringProperty("books", Json.name(books));
+        json.writePOJOProperty(
+                "paused",
+                Arrays.stream(Intake.values())
+                        .filter(kind -> kind.isPaused(placement))
+                        .map(Json::name)
+                        .toList());
+        object(json, "cluster", () -> cluster(json));
+        object(json, "checkouts", () -> checkouts(json));
+        object(json, "requests", () -> requests(json));
+        object(json, "gateway", () -> gateway(json));
+        object(
+                json,
+                "unknown_outcomes",
+                () -> json.writeNumberProperty("count", readings.total(Metric.UNKNOWN_OUTCOMES))
+                        .writeNumberProperty("oldest_ms", readings.total(Metric.UNKNOWN_OUTCOME_AGE)));
+        object(
+                json,
+                "outbox",
+                () -> json.writeNumberProperty("entries", readings.total(Metric.OUTBOX_ENTRIES))
+                        .writeNumberProperty("lag_ms", readings.total(Metric.OUTBOX_LAG)));
+    }
+
+    private void cluster(JsonGenerator json) {
+        Set<String> present = Set.copyOf(answered);
+        json.writeNumberProperty("nodes", placement.members().size())
+                .writePOJOProperty(
+                        "silent_nodes",
+                        placement.members().stream()
+                                .map(Member::name)
+                                .filter(name -> !present.contains(name))
+                                .toList())
+                .writeNumberProperty("shards", placement.shards().size())
+                .writeNumberProperty("leaderless_shards", readings.total(Metric.LEADERLESS_SHARDS))
+                .writeNumberProperty(
+                        "replicas_behind", sum(Metric.REPLICAS, labels -> BEHIND.contains(labels.getFirst())));
+    }
+
+    private void checkouts(JsonGenerator json) {
+        json.writeNumberProperty("open", readings.total(Metric.OPEN_CHECKOUTS))
+                .writeNumberProperty(
+                        "accepted_per_s",
+                        rate(
+                                Metric.HTTP_REQUESTS,
+                                labels -> isCheckout("PUT", labels)
+                                        && labels.getLast().startsWith("2")));
+        rates(json, "finished_per_s", Metric.CHECKOUTS);
+    }
+
+    private void requests(JsonGenerator json) {
+        json.writeNumberProperty("per_s", rate(Metric.HTTP_REQUESTS, _ -> true))
+                .writeNumberProperty("refused_per_s", rate(Metric.REFUSALS, _ -> true));
+        latency(json, "submit_ms", Metric.HTTP_REQUEST_DURATION, labels -> isCheckout("PUT", labels));
+        latency(json, "read_ms", Metric.HTTP_REQUEST_DURATION, labels -> isCheckout("GET", labels));
+        Json.objects(
+                json,
+                "refusals",
+                readings.series(Metric.REFUSALS).entrySet(),
+                each -> json.writeNumberProperty(
+                                "status", Integer.parseInt(each.getKey().getFirst()))
+                        .writeStringProperty("cause", each.getKey().getLast())
+                        .writeNumberProperty("per_s", perSecond(each.getValue()[0])));
+    }
+
+    private void gateway(JsonGenerator json) {
+        double calls = rate(Metric.GATEWAY_CALLS, _ -> true);
+        double failed = rate(Metric.GATEWAY_CALLS, labels -> FAILED_CALLS.contains(labels.getFirst()));
+        json.writeStringProperty("health", health(calls, failed))
+                .writeNumberProperty("open_calls", readings.total(Metric.OPEN_GATEWAY_CALLS))
+                .writeNumberProperty("calls_per_s", calls)
+                .writeNumberProperty("failed_per_s", failed);
+        rates(json, "results_per_s", Metric.GATEWAY_CALLS);
+        latency(json, "latency_ms", Metric.GATEWAY_CALL_DURATION, _ -> true);
+    }
+
+    private String health(double calls, double failed) {
+        if (calls == 0) {
+            return readings.total(Metric.UNKNOWN_OUTCOMES) > 0 ? "degraded" : "idle";
+        }
+        if (failed >= calls * DOWN_FROM) {
+            return "down";
+        }
+        return failed >= calls * DEGRADED_FROM ? "degraded" : "healthy";
+    }
+
+    /** Left out if nothing was timed. */
+    private void latency(JsonGenerator json, String name, Metric metric, Predicate<List<String>> wanted) {
+        readings.series(metric).entrySet().stream()
+                .filter(each -> wanted.test(each.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .ifPresent(cells -> object(
+                        json,
+                        name,
+                        () -> json.writeNumberProperty("p50", Times.quantileMs(cells, 0.5))
+                                .writeNumberProperty("p99", Times.quantileMs(cells, 0.99))));
+    }
+
+    private void rates(JsonGenerator json, String name, Metric metric) {
+        object(
+                json,
+                name,
+                () -> readings.series(metric)
+                        .forEach((labels, cells) -> json.writeNumberProperty(labels.getFirst(), perSecond(cells[0]))));
+    }
+
+    private double rate(Metric metric, Predicate<List<String>> wanted) {
+        return perSecond(sum(metric, wanted));
+    }
+
+    private long sum(Metric metric, Predicate<List<String>> wanted) {
+        return readings.series(metric).entrySet().stream()
+                .filter(each -> wanted.test(each.getKey()))
+                .mapToLong(each -> each.getValue()[0])
+                .sum();
+    }
+
+    private static boolean isCheckout(String method, List<String> labels) {
+        return labels.get(0).equals(method) && labels.get(1).equals(CHECKOUT);
+    }
+
+    private static double perSecond(long perPeriod) {
+        return perPeriod * 1000.0 / Rates.PERIOD_MS;
+    }
+
+    private static void object(JsonGenerator json, String name, Runnable fields) {
+        json.writeObjectPropertyStart(name);
+        fields.run();
+        json.writeEndObject();
+    }
+}

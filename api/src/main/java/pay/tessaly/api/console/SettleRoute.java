@@ -1,0 +1,110 @@
+package pay.tessaly.api.console;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.ManualSettlement;
+import pay.tessaly.engine.gateway.ManualSettlement.Report;
+import pay.tessaly.engine.gateway.ManualSettlement.Status;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.saga.OperationRef;
+
+/** Lets an operator settle a gateway call that is stuck. */
+final class SettleRoute {
+    static final Route ROUTE = new Route("POST", "/v1/stuck-calls/settle", Route.Access.ADMIN, SettleRoute::handle);
+
+    private static final Logger LOG = LoggerFactory.getLogger(SettleRoute.class);
+    private static final Set<String> FIELDS = Set.of("reference", "attempt", "outcome", "gateway_operation");
+
+    /** The leader may have to wait for a read at the gateway. */
+    private static final long HOLD_MS = 31_000;
+
+    private SettleRoute() {}
+
+    private static void handle(Exchange exchange) {
+        Fields body = exchange.body(FIELDS);
+        String reference = body.text("reference");
+        ManualSettlement asked = parse(body, new References(exchange.placement().clusterName()));
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            throw Problem.unavailable(
+                    "this needs every node to run release " + FeatureLevel.V0_3.release() + " or later");
+        }
+        OperationRef ref = asked.ref();
+        if (ref.attempt() == 0) {
+            LOG.atInfo()
+                    .addKeyValue("reference", reference)
+                    .log("the key {} says that a call {}", exchange.keyName(), body.text("outcome"));
+        }
+        int shard = exchange.placement().owner(ShardKinds.of(ref), ref.owner()).id();
+        exchange.reactor()
+                .router()
+                .read(
+                        shard,
+                        new Query.Settle(asked),
+                        HOLD_MS,
+                        answer -> exchange.run(() -> show(exchange, asked, Report.read(Exchange.open(answer)))));
+    }
+
+    private static ManualSettlement parse(Fields body, References references) {
+        OperationRef named = references.parse(body.text("reference"));
+        if (named == null) {
+            throw body.invalid("reference", "is not one that this cluster gave the gateway");
+        }
+        String operation = switch (body.text("outcome")) {
+            case "succeeded" -> body.text("gateway_operation");
+            case "failed" -> "";
+            default -> throw body.invalid("outcome", "must be succeeded or failed");
+        };
+        if (operation.isEmpty() && body.has("gateway_operation")) {
+            throw body.invalid("gateway_operation", "must name the operation of a call that succeeded");
+        }
+        int attempt = (int) body.whole("attempt", 1, Integer.MAX_VALUE, 0);
+        return new ManualSettlement(new OperationRef(named.kind(), named.owner(), named.part(), attempt), operation);
+    }
+
+    private static void show(Exchange exchange, ManualSettlement asked, Report report) {
+        Problem problem = problemWith(asked, report);
+        if (problem != null) {
+            throw problem;
+        }
+        exchange.json(report.status() == Status.OPEN ? 202 : 200, json -> {
+            json.writeStringProperty("status", Json.name(report.status()))
+                    .writeNumberProperty("attempt", report.attempt());
+            Json.optional(json, "gateway_operation", report.operation());
+        });
+    }
+
+    private static @Nullable Problem problemWith(ManualSettlement asked, Report report) {
+        return switch (report.status()) {
+            case OPEN -> null;
+            case SUCCEEDED ->
+                report.operation().equals(asked.operation())
+                        ? null
+                        : conflict("already_settled", "the call succeeded, as the operation " + report.operation());
+            case DECLINED, REPLACED ->
+                asked.operation().isEmpty() ? null : conflict("already_settled", "that attempt moved no money");
+            case NO_SUCH_CALL -> Problem.notFound("no payment has made that call");
+            case WRONG_OPERATION ->
+                Problem.invalid(
+                        "gateway_operation",
+                        "is unknown at the gateway, or has another type, reference, amount, currency or parent");
+            case GATEWAY_SILENT -> Problem.unavailable("the gateway doesn't answer a read of that operation");
+            case PENDING_AT_GATEWAY ->
+                conflict("pending_at_gateway", "the gateway has the operation, and only it can decide it");
+            case HELD -> conflict("recovering", "the cluster was restored, and `tpay recover` settles this call");
+        };
+    }
+
+    private static Problem conflict(String code, String detail) {
+        return new Problem(409, code, detail);
+    }
+}

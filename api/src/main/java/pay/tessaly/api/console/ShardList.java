@@ -1,0 +1,142 @@
+package pay.tessaly.api.console;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.gather.ScatterGather;
+import pay.tessaly.cluster.gather.Topic;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.saga.Reply;
+import tools.jackson.core.JsonGenerator;
+
+/** The first few sagas of the whole cluster, in some order. Each node asks the shards that it leads. */
+final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> {
+    /**
+     * @param name of the scatter-gather's topic, and of the answer's array
+     * @param kinds the shards that have these items
+     */
+    record Items<T>(
+            String name,
+            List<String> kinds,
+            Function<Decoder, T> reader,
+            Function<T, Object> identity,
+            Function<InspectionQuery, Comparator<T>> order) {}
+
+    /** Counts are kept by shard, because two nodes may both ask one while its leader changes. */
+    record Found<T extends Encodable>(Map<Integer, Integer> countByShard, List<T> first) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.list(
+                            countByShard.entrySet(),
+                            (each, to) -> to.number(each.getKey()).number(each.getValue()))
+                    .list(first, Encodable::write);
+        }
+    }
+
+    private final Reactor reactor;
+    private final ScatterGather scatterGather;
+    private final Items<T> items;
+
+    ShardList(Node node, Items<T> items) {
+        reactor = node.reactors().getFirst();
+        scatterGather = node.scatterGather();
+        this.items = items;
+        scatterGather.offer(this);
+    }
+
+    void serve(Exchange exchange, InspectionQuery query, BiConsumer<T, JsonGenerator> view) {
+        reactor.loop()
+                .execute(() -> scatterGather.ask(
+                        this, query, result -> exchange.resume(() -> show(exchange, query, result.answer(), view))));
+    }
+
+    private void show(Exchange exchange, InspectionQuery query, Found<T> found, BiConsumer<T, JsonGenerator> view) {
+        int shards = items.kinds.stream()
+                .mapToInt(kind -> exchange.placement().shards(kind).size())
+                .sum();
+        exchange.json(200, json -> {
+            if (!(query instanceof InspectionQuery.Recent)) {
+                json.writeNumberProperty(
+                        "total",
+                        found.countByShard.values().stream()
+                                .mapToLong(Integer::longValue)
+                                .sum());
+            }
+            json.writeNumberProperty("silent_shards", shards - found.countByShard.size());
+            Json.objects(json, items.name, found.first, each -> view.accept(each, json));
+        });
+    }
+
+    @Override
+    public String name() {
+        return items.name;
+    }
+
+    @Override
+    public List<Part<Found<T>>> parts(Decoder question) {
+        Query query = new Query.Inspect(InspectionQuery.read(question));
+        return reactor.view().replicas().values().stream()
+                .filter(ReplicaStatus::leading)
+                .map(ReplicaStatus::shard)
+                .filter(shard -> items.kinds.contains(
+                        reactor.view().placement().shard(shard).kind()))
+                .sorted()
+                .<Part<Found<T>>>map(shard -> then -> reactor.router()
+                        .read(
+                                shard,
+                                query,
+                                0,
+                                answer -> then.accept(
+                                        answer instanceof Answer.Ok ok
+                                                ? ofShard(shard, Reply.valueOf(ok.body()))
+                                                : nothing())))
+                .toList();
+    }
+
+    private Found<T> ofShard(int shard, Decoder answer) {
+        return new Found<>(Map.of(shard, answer.count()), answer.list(items.reader));
+    }
+
+    @Override
+    public Found<T> nothing() {
+        return new Found<>(new HashMap<>(), List.of());
+    }
+
+    @Override
+    public Found<T> merge(Found<T> sum, Found<T> other, Decoder question) {
+        sum.countByShard.putAll(other.countByShard);
+        Map<Object, T> byId = new HashMap<>();
+        Stream.concat(sum.first.stream(), other.first.stream())
+                .forEach(each -> byId.put(items.identity.apply(each), each));
+        InspectionQuery query = InspectionQuery.read(question);
+        return new Found<>(
+                sum.countByShard,
+                byId.values().stream()
+                        .sorted(items.order.apply(query))
+                        .limit(query.limit())
+                        .toList());
+    }
+
+    @Override
+    public Found<T> read(Decoder answer) {
+        Map<Integer, Integer> counts = new HashMap<>();
+        for (int shards = answer.count(); shards > 0; shards--) {
+            counts.put(answer.count(), answer.count());
+        }
+        return new Found<>(counts, answer.list(items.reader));
+    }
+}

@@ -1,0 +1,96 @@
+package pay.tessaly.api.console;
+
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Views;
+import pay.tessaly.engine.gateway.CallProgress;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Inspection;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+import tools.jackson.core.JsonGenerator;
+
+/** An inspected checkout as JSON. */
+record TimelineView(Exchange exchange, Inspection inspection) {
+    void summary(JsonGenerator json) {
+        Checkout checkout = inspection.checkout();
+        Views.checkout(checkout, json);
+        json.writeNumberProperty("total", checkout.order().total());
+        if (!checkout.isFinal()) {
+            Cause.of(inspection.calls(), checkout.phase() == Checkout.Phase.HELD ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
+                    .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
+        }
+    }
+
+    void whole(JsonGenerator json) {
+        Checkout checkout = inspection.checkout();
+        summary(json);
+        json.writeStringProperty("phase", Json.name(checkout.phase()))
+                .writeNumberProperty(
+                        "shard",
+                        exchange.placement()
+                                .owner(ShardKinds.CHECKOUT, checkout.key())
+                                .id());
+        if (checkout.dueMs() != Long.MAX_VALUE) {
+            json.writeStringProperty("times_out_at", Json.time(checkout.dueMs()));
+        }
+        CheckoutSteps steps = checkout.steps();
+        Order order = checkout.order();
+        json.writeArrayPropertyStart("operations");
+        operation(json, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            operation(json, Kind.CAPTURE, order.legs().get(leg), steps.capture(leg));
+        }
+        operation(json, Kind.VOID, "", order.total(), steps.voiding());
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            operation(json, Kind.REVERSAL, order.legs().get(leg), steps.reversal(leg));
+        }
+        json.writeEndArray();
+    }
+
+    private void operation(JsonGenerator json, Kind kind, Order.Leg leg, Step step) {
+        operation(json, kind, leg.seller(), leg.split().amount() - step.withheld(), step);
+    }
+
+    private void operation(JsonGenerator json, Kind kind, String seller, long amount, Step step) {
+        if (step.isUnused() || step.isWaived()) {
+            return;
+        }
+        var ref = new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());
+        json.writeStartObject().writeStringProperty("kind", Json.name(kind));
+        Json.optional(json, "seller", seller);
+        json.writeNumberProperty("amount", amount)
+                .writeNumberProperty("attempt", step.attempt())
+                .writeStringProperty(
+                        "reference", new References(exchange.placement().clusterName()).reference(ref));
+        if (step.isOpen()) {
+            json.writeStringProperty("status", "open").writeNumberProperty("open_for_ms", ageMs(step.sinceMs()));
+        } else {
+            json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : "declined");
+            Json.optional(json, "gateway_operation", step.operation());
+        }
+        inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
+        json.writeEndObject();
+    }
+
+    private static void progress(CallProgress call, JsonGenerator json) {
+        json.writeObjectPropertyStart("progress")
+                .writeStringProperty("activity", Json.name(call.activity()))
+                .writeNumberProperty("requests", call.requests())
+                .writeBooleanProperty("outcome_unknown", call.outcomeUnknown());
+        Json.optional(json, "last_result", call.lastResult() == null ? "" : Json.name(call.lastResult()));
+        if (call.activity() == CallProgress.Activity.PAUSED) {
+            json.writeNumberProperty("next_in_ms", call.pauseLeftMs());
+        }
+        json.writeEndObject();
+    }
+
+    private long ageMs(long sinceMs) {
+        return Math.max(0, exchange.reactor().loop().wallMs() - sinceMs);
+    }
+}

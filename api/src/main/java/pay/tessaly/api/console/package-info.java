@@ -1,0 +1,2 @@
+/** The web console's files, and the calls that show what the cluster is doing right now. */
+package pay.tessaly.api.console;

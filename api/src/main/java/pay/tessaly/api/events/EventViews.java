@@ -1,0 +1,73 @@
+package pay.tessaly.api.events;
+
+import java.util.function.BiConsumer;
+import pay.tessaly.api.Views;
+import pay.tessaly.api.reconcile.BreakRoutes;
+import pay.tessaly.api.reconcile.LateFactRoute;
+import pay.tessaly.backoffice.events.Event;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Stored;
+import tools.jackson.core.JsonGenerator;
+
+/** Events, as the feed and the webhooks show them. */
+public final class EventViews {
+    /** A payout that comes back in parts has an event for each. */
+    private static final int FIRST_RETURN_VERSION = 3;
+
+    private EventViews() {}
+
+    static Event.View of(Event event) {
+        return view(event, Views::checkout);
+    }
+
+    /** A webhook's receiver has shown no key, and a payment token can be charged again. */
+    public static Event.View forWebhook(Event event) {
+        return view(event, Views::checkoutWithoutToken);
+    }
+
+    private static Event.View view(Event event, BiConsumer<Checkout, JsonGenerator> showCheckout) {
+        Decoder in = new Decoder(event.value());
+        String key = event.key();
+        return switch (event.kind()) {
+            case Stored.CHECKOUT -> {
+                Checkout checkout = Checkout.read(key, in);
+                yield new Event.View(
+                        "checkout." + Json.name(checkout.phase()), key, json -> showCheckout.accept(checkout, json));
+            }
+            case Stored.REFUND -> {
+                Refund refund = Refund.read(key, in);
+                yield new Event.View(
+                        refund.phase() == Refund.Phase.SUCCEEDED ? "refund.succeeded" : "refund.failed",
+                        key,
+                        json -> Views.refund(refund, json));
+            }
+            case Stored.PAYOUT -> {
+                Payout payout = Payout.read(key, in);
+                boolean left = payout.phase() == Payout.Phase.PAID || payout.phase() == Payout.Phase.RETURNED;
+                yield new Event.View(
+                        left ? "payout." + Json.name(payout.phase()) : "payout.failed",
+                        payout.version() > FIRST_RETURN_VERSION ? key + ' ' + payout.version() : key,
+                        json -> Views.payout(payout, json));
+            }
+            case Stored.LATE_FACT -> {
+                LateFact fact = LateFact.read(in);
+                yield new Event.View(Event.typeOf(fact), key, json -> LateFactRoute.view(fact, json));
+            }
+            case Stored.BREAK -> {
+                Break found = Break.read(in);
+                yield new Event.View(
+                        found.isOpen() ? "break.opened" : "break.resolved",
+                        found.id() + ' ' + found.foundAtMs() + ' ' + found.version(),
+                        json -> BreakRoutes.view(found, json));
+            }
+            default -> throw MalformedException.unknown("event", event.kind());
+        };
+    }
+}

@@ -1,0 +1,168 @@
+package pay.tessaly.api.events;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.backoffice.events.Delivery;
+import pay.tessaly.backoffice.events.Event;
+import pay.tessaly.backoffice.events.EventQuery;
+import pay.tessaly.backoffice.events.Webhook;
+import pay.tessaly.backoffice.events.WebhookSuspension;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.engine.shard.ShardKinds;
+import tools.jackson.core.JsonGenerator;
+
+/** Adds, lists and removes webhooks. */
+public record WebhookRoutes(Seal seal) {
+    private static final String WEBHOOKS = "/v1/webhooks";
+    private static final int MAX_WEBHOOKS = 16;
+    private static final int MAX_URL_CHARS = 2000;
+    private static final int MAX_PORT = 65_535;
+    private static final int SECRET_BYTES = 24;
+    private static final int MAX_SECRET_CHARS = 128;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    public List<Route> routes() {
+        return List.of(
+                new Route("PUT", WEBHOOKS + "/{id}", Route.Access.ADMIN, this::put),
+                new Route("DELETE", WEBHOOKS + "/{id}", Route.Access.ADMIN, WebhookRoutes::remove),
+                new Route("POST", WEBHOOKS + "/{id}/reinstate", Route.Access.ADMIN, WebhookRoutes::reinstate),
+                new Route("GET", WEBHOOKS, Route.Access.ADMIN, WebhookRoutes::list));
+    }
+
+    /** A webhook that exists keeps its place and, unless it is given another, its secret, so a new address misses nothing. */
+    private void put(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        Fields body = exchange.body(Set.of("url", "types", "secret"));
+        URI url = url(body);
+        List<String> types = body.has("types") ? body.texts("types") : Event.TYPES;
+        if (!Event.TYPES.containsAll(types)) {
+            throw body.invalid("types", "must be among " + String.join(", ", Event.TYPES));
+        }
+        String given = body.has("secret") ? secret(body) : null;
+        List<Webhook> all = Webhook.allIn(exchange.placement());
+        Optional<Webhook> known =
+                all.stream().filter(webhook -> webhook.id().equals(id)).findFirst();
+        if (known.isEmpty() && all.size() >= MAX_WEBHOOKS) {
+            throw new Problem(409, "too_many_webhooks", "a cluster has " + MAX_WEBHOOKS + " webhooks at most");
+        }
+        String secret = given != null
+                ? given
+                : known.map(webhook -> seal.open(webhook.sealedSecret())).orElseGet(WebhookRoutes::newSecret);
+        EventFeed.readEnds(exchange, ends -> {
+            Webhook webhook = new Webhook(
+                    id,
+                    url,
+                    types.stream().distinct().toList(),
+                    seal.close(secret),
+                    known.map(Webhook::createdAtMs)
+                            .orElse(exchange.reactor().loop().wallMs()),
+                    known.map(Webhook::starts).orElse(ends));
+            exchange.configure(
+                    Webhook.settingName(id),
+                    webhook.settingValue(),
+                    () -> exchange.json(200, json -> view(webhook, json).writeStringProperty("secret", secret)));
+        });
+    }
+
+    private static URI url(Fields body) {
+        try {
+            URI url = new URI(new URI(body.text("url")).toASCIIString());
+            if (url.getHost() != null
+                    && url.getUserInfo() == null
+                    && url.getPort() <= MAX_PORT
+                    && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+                    && url.toString().length() <= MAX_URL_CHARS) {
+                return url;
+            }
+        } catch (URISyntaxException _) {
+            // Answered below.
+        }
+        throw body.invalid("url", "must be an http or https URL with no user name, such as https://shop.example/hooks");
+    }
+
+    private static String secret(Fields body) {
+        String secret = body.text("secret");
+        try {
+            if (secret.length() <= MAX_SECRET_CHARS) {
+                var _ = new WebhookSecret(secret);
+                return secret;
+            }
+        } catch (IllegalArgumentException _) {
+            // Answered below.
+        }
+        throw body.invalid(
+                "secret", "must be whsec_ and then its bytes in base64, " + MAX_SECRET_CHARS + " characters at most");
+    }
+
+    private static String newSecret() {
+        byte[] bytes = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(bytes);
+        return "whsec_" + Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private static void remove(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        exchange.configure(
+                Webhook.settingName(id), "", () -> exchange.json(200, json -> json.writeStringProperty("id", id)));
+    }
+
+    private static void reinstate(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        Webhook webhook = Webhook.allIn(exchange.placement()).stream()
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> Problem.notFound("there is no such webhook"));
+        exchange.configure(
+                WebhookSuspension.setting(webhook), "", () -> exchange.json(200, json -> view(webhook, json)));
+    }
+
+    private static void list(Exchange exchange) {
+        Placement placement = exchange.placement();
+        exchange.readEach(ShardKinds.shards(placement), new EventQuery.Deliveries(), answers -> {
+            List<Delivery.Status> all = answers.stream()
+                    .flatMap(answer -> answer.list(Delivery.Status::read).stream())
+                    .toList();
+            exchange.json(
+                    200,
+                    json -> Json.objects(json, "webhooks", Webhook.allIn(placement), webhook -> {
+                        List<Delivery.Status> own = all.stream()
+                                .filter(status -> status.webhook().equals(webhook.name()))
+                                .toList();
+                        view(webhook, json)
+                                .writeBooleanProperty("suspended", WebhookSuspension.isSuspended(webhook, placement))
+                                .writeNumberProperty(
+                                        "behind_bytes",
+                                        own.stream()
+                                                .mapToLong(Delivery.Status::behindBytes)
+                                                .sum());
+                        Json.optional(
+                                json,
+                                "problem",
+                                own.stream()
+                                        .map(Delivery.Status::problem)
+                                        .max(Comparator.naturalOrder())
+                                        .orElse(""));
+                    }));
+        });
+    }
+
+    private static JsonGenerator view(Webhook webhook, JsonGenerator json) {
+        return json.writeStringProperty("id", webhook.id())
+                .writeStringProperty("url", webhook.url().toString())
+                .writePOJOProperty("types", webhook.types())
+                .writeStringProperty("created_at", Json.time(webhook.createdAtMs()));
+    }
+}

@@ -1,0 +1,2 @@
+/** The event feed, and the calls that manage webhooks. */
+package pay.tessaly.api.events;

@@ -1,0 +1,78 @@
+package pay.tessaly.api.finance;
+
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Views;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.journal.Split;
+
+/** Corrections by hand. Each is a new entry, and the answer is that entry. */
+public final class AdjustmentRoutes {
+    private static final String ADJUSTMENT = "/v1/sellers/{seller}/adjustments/{id}";
+
+    public static final List<Route> ALL = List.of(
+            new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post),
+            new Route("GET", ADJUSTMENT, Access.READ, AdjustmentRoutes::read));
+
+    private AdjustmentRoutes() {}
+
+    private static void post(Exchange exchange) {
+        String seller = exchange.id(3, "seller");
+        String id = exchange.id(5, "id");
+        Fields body = exchange.body(Set.of("debit", "credit", "currency", "amount", "reason"));
+        var adjustment = new Adjustment(
+                account(body, "debit", seller),
+                account(body, "credit", seller),
+                Ledgers.reason(body),
+                exchange.keyName());
+        if (adjustment.debit() == adjustment.credit()) {
+            throw body.invalid("credit", "must be another account than debit");
+        }
+        Split amount = Split.whole(body.amount("amount"));
+        Entry entry =
+                new Entry(EntryKind.ADJUSTMENT, seller, body.currency("currency"), amount, "", id, "", adjustment);
+        Ledgers.write(
+                exchange,
+                Ledgers.of(exchange, seller),
+                new FinanceCommand.Adjust(entry),
+                answer -> show(exchange, seller, answer));
+    }
+
+    private static Account account(Fields body, String field, String seller) {
+        List<String> names = Adjustment.ACCOUNTS.stream()
+                .map(account -> account.nameFor(seller))
+                .toList();
+        int index = names.indexOf(body.text(field));
+        if (index < 0) {
+            throw body.invalid(field, "must be one of " + String.join(", ", names));
+        }
+        return Adjustment.ACCOUNTS.get(index);
+    }
+
+    private static void read(Exchange exchange) {
+        String seller = exchange.id(3, "seller");
+        Ledgers.ask(
+                exchange,
+                Ledgers.of(exchange, seller),
+                Subject.ADJUSTMENT.of(seller, exchange.id(5, "id")),
+                answer -> show(exchange, seller, answer));
+    }
+
+    private static void show(Exchange exchange, String seller, Decoder answer) {
+        PlacedEntry placed = PlacedEntry.read(answer);
+        exchange.json(
+                200,
+                json -> Views.entry(Ledgers.of(exchange, seller).index(), placed.position(), placed.posted(), json));
+    }
+}

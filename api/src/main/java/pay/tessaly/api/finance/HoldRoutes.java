@@ -1,0 +1,117 @@
+package pay.tessaly.api.finance;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.Hold;
+import pay.tessaly.money.ledger.LedgerCommand;
+import tools.jackson.core.JsonGenerator;
+
+/** Holds on payouts. The calls for one seller and for all differ only in their path. */
+public record HoldRoutes(boolean forAll) {
+    public static final List<Route> ALL = Stream.of(true, false)
+            .flatMap(forAll -> new HoldRoutes(forAll).routes())
+            .toList();
+
+    private Stream<Route> routes() {
+        String holds = forAll ? "/v1/payout-holds" : "/v1/sellers/{seller}/payout-holds";
+        return Stream.of(
+                new Route("PUT", holds + "/{id}", Access.FINANCE, this::place),
+                new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release),
+                new Route("GET", holds + "/{id}", Access.READ, this::read),
+                new Route("GET", holds, Access.READ, this::list));
+    }
+
+    private void place(Exchange exchange) {
+        String reason = Ledgers.reason(exchange.body(Set.of("reason")));
+        write(exchange, new FinanceCommand.PlaceHold(seller(exchange), id(exchange), reason, exchange.keyName()));
+    }
+
+    private void release(Exchange exchange) {
+        write(exchange, new FinanceCommand.ReleaseHold(seller(exchange), id(exchange)));
+    }
+
+    private void write(Exchange exchange, FinanceCommand command) {
+        Ledgers.write(exchange, shard(exchange), command, answer -> {
+            Hold hold = Hold.read(answer);
+            if (hold.released() && command instanceof FinanceCommand.PlaceHold) {
+                throw new Problem(
+                        409, "already_released", "the hold with this id was released; a new one needs a new id");
+            }
+            if (forAll) {
+                copyToAll(exchange, hold);
+            } else {
+                exchange.json(200, json -> show(hold, json));
+            }
+        });
+    }
+
+    /** The home shard would spread it anyway. Doing so here too means that a 200 says: it is in force everywhere. */
+    private static void copyToAll(Exchange exchange, Hold hold) {
+        List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
+        var copy = new LedgerCommand.OfFinance(new FinanceCommand.CopyHold(hold));
+        int[] unanswered = {shards.size()};
+        for (Shard shard : shards) {
+            exchange.reactor()
+                    .router()
+                    .write(
+                            shard.id(),
+                            copy,
+                            answer -> exchange.run(() -> {
+                                // The hold is saved, so a refusal here must not read as "nothing saved".
+                                Exchange.body(answer instanceof Answer.Ok ? answer : new Answer.Unknown());
+                                if (--unanswered[0] == 0) {
+                                    exchange.json(200, json -> show(hold, json));
+                                }
+                            }));
+        }
+    }
+
+    private void read(Exchange exchange) {
+        Ledgers.ask(
+                exchange,
+                shard(exchange),
+                Subject.HOLD.of(seller(exchange), id(exchange)),
+                answer -> exchange.json(200, json -> show(Hold.read(answer), json)));
+    }
+
+    private void list(Exchange exchange) {
+        Ledgers.ask(
+                exchange,
+                shard(exchange),
+                Subject.HOLDS.of(seller(exchange), ""),
+                answer -> exchange.json(
+                        200, json -> Json.objects(json, "holds", answer.list(Hold::read), hold -> show(hold, json))));
+    }
+
+    private static void show(Hold hold, JsonGenerator json) {
+        json.writeStringProperty("id", hold.id())
+                .writeStringProperty("status", hold.released() ? "released" : "active");
+        Json.optional(json, "seller", hold.seller());
+        json.writeStringProperty("reason", hold.reason())
+                .writeStringProperty("key", hold.keyName())
+                .writeStringProperty("created_at", Json.time(hold.createdAtMs()));
+    }
+
+    private String seller(Exchange exchange) {
+        return forAll ? Hold.ALL_SELLERS : exchange.id(3, "seller");
+    }
+
+    private String id(Exchange exchange) {
+        return exchange.id(forAll ? 3 : 5, "id");
+    }
+
+    private Shard shard(Exchange exchange) {
+        return forAll ? Ledgers.home(exchange) : Ledgers.of(exchange, seller(exchange));
+    }
+}

@@ -1,0 +1,94 @@
+package pay.tessaly.api.finance;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import pay.tessaly.api.Cursor;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.statement.LedgerQuery;
+import tools.jackson.core.JsonGenerator;
+
+/** What the routes of this package share: calling a ledger shard, paging, and reasons. */
+final class Ledgers {
+    /** A page is read on the shard's reactor, in one go. */
+    static final int MAX_LIMIT = 1000;
+
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_REASON_CHARS = 500;
+
+    private Ledgers() {}
+
+    static Shard of(Exchange exchange, String seller) {
+        return exchange.placement().owner(ShardKinds.LEDGER, seller);
+    }
+
+    static void ask(Exchange exchange, Shard shard, LedgerQuery query, Consumer<Decoder> then) {
+        exchange.read(shard, new Query.OfLedger(query), then);
+    }
+
+    static void ask(Exchange exchange, Shard shard, FinanceQuery query, Consumer<Decoder> then) {
+        exchange.read(shard, new Query.OfFinance(query), then);
+    }
+
+    static void write(Exchange exchange, Shard shard, FinanceCommand command, Consumer<Decoder> then) {
+        exchange.write(shard, new LedgerCommand.OfFinance(command), then);
+    }
+
+    static void askHome(Exchange exchange, FinanceQuery query, Consumer<Decoder> then) {
+        ask(exchange, home(exchange), query, then);
+    }
+
+    /** The shard that keeps what belongs to no one seller. */
+    static Shard home(Exchange exchange) {
+        return exchange.placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
+    }
+
+    static String reason(Fields body) {
+        String reason = body.text("reason");
+        if (reason.isBlank()
+                || reason.codePoints().count() > MAX_REASON_CHARS
+                || reason.codePoints()
+                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+            throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
+        }
+        return reason;
+    }
+
+    static int limit(Exchange exchange) {
+        return exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    }
+
+    /** Where in a {@link Trail} the request wants to start. */
+    static long after(Exchange exchange) {
+        return Cursor.ofPage(exchange, 1).positions()[0];
+    }
+
+    /** Answers with a page of a {@link Trail}. */
+    static <T> void showPage(
+            Exchange exchange,
+            String name,
+            Decoder page,
+            Function<Decoder, T> reader,
+            BiConsumer<T, JsonGenerator> view) {
+        exchange.json(200, json -> {
+            Json.objects(json, name, page.list(reader), item -> view.accept(item, json));
+            long next = page.number();
+            next(next == Trail.NONE ? "" : new Cursor(0, new long[] {next}).text(exchange.placement()), json);
+        });
+    }
+
+    static void next(String cursor, JsonGenerator json) {
+        Json.optional(json.writeBooleanProperty("more", !cursor.isEmpty()), "next", cursor);
+    }
+}

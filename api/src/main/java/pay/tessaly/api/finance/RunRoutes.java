@@ -1,0 +1,181 @@
+package pay.tessaly.api.finance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.Progress;
+import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.finance.Schedule;
+import pay.tessaly.money.finance.Terms;
+import pay.tessaly.money.journal.Split;
+import tools.jackson.core.JsonGenerator;
+
+/** Payout runs and their schedules. */
+public final class RunRoutes {
+    private static final String RUN = "/v1/payout-runs/{id}";
+    private static final String SCHEDULE = "/v1/payout-schedules/{id}";
+    private static final long MAX_EVERY_S = 366 * 86_400L;
+
+    public static final List<Route> ALL = List.of(
+            new Route("PUT", RUN, Access.FINANCE, RunRoutes::start),
+            new Route("GET", RUN, Access.READ, RunRoutes::read),
+            new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel),
+            new Route("GET", "/v1/payout-runs", Access.READ, RunRoutes::list),
+            new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule),
+            new Route("GET", SCHEDULE, Access.READ, RunRoutes::readSchedule),
+            new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule),
+            new Route("GET", "/v1/payout-schedules", Access.READ, RunRoutes::listSchedules));
+
+    private RunRoutes() {}
+
+    private static void start(Exchange exchange) {
+        String id = id(exchange, Run.MAX_ID_CHARS);
+        write(exchange, new FinanceCommand.StartRun(id, terms(exchange.body(Set.of("currency", "minimum")))));
+    }
+
+    private static void cancel(Exchange exchange) {
+        write(exchange, new FinanceCommand.CancelRun(exchange.id(3, "id")));
+    }
+
+    /** The answer has no progress yet: reading that could fail, and the write has succeeded. */
+    private static void write(Exchange exchange, FinanceCommand command) {
+        Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
+            Run run = Run.read(answer);
+            exchange.json(run.isFinal() ? 200 : 202, json -> show(run, json));
+        });
+    }
+
+    private static void read(Exchange exchange) {
+        Ledgers.askHome(exchange, Subject.RUN.of(exchange.id(3, "id")), answer -> {
+            Run run = Run.read(answer);
+            if (run.isFinal()) {
+                exchange.json(200, json -> show(run, json));
+            } else {
+                exchange.readAll(
+                        ShardKinds.LEDGER,
+                        new Query.OfFinance(Subject.SWEEP.of(run.id())),
+                        answers -> showOpen(exchange, run, answers));
+            }
+        });
+    }
+
+    private static void showOpen(Exchange exchange, Run run, List<Decoder> answers) {
+        List<Progress> parts = new ArrayList<>();
+        answers.forEach(answer -> parts.add(Progress.read(answer)));
+        boolean held = answers.stream().anyMatch(Decoder::flag);
+        exchange.json(200, json -> {
+            show(run, json);
+            progress(Progress.sum(parts), json.writeBooleanProperty("on_hold", held));
+        });
+    }
+
+    private static void list(Exchange exchange) {
+        Ledgers.askHome(
+                exchange,
+                Subject.RUNS.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
+                page -> Ledgers.showPage(exchange, "runs", page, Run::read, RunRoutes::show));
+    }
+
+    private static void show(Run run, JsonGenerator json) {
+        String ending = run.canceled() ? "canceled" : "completed";
+        String going = run.canceled() ? "canceling" : "running";
+        json.writeStringProperty("id", run.id()).writeStringProperty("status", run.isFinal() ? ending : going);
+        show(run.terms(), json);
+        Json.optional(json, "schedule", run.schedule());
+        json.writeStringProperty("payout_id", Run.PAYOUT_PREFIX + run.id())
+                .writeStringProperty("created_at", Json.time(run.createdAtMs()));
+        if (run.isFinal()) {
+            progress(run.progress(), json.writeStringProperty("finished_at", Json.time(run.finishedAtMs())));
+        }
+    }
+
+    private static void progress(Progress progress, JsonGenerator json) {
+        json.writeNumberProperty("accounts", progress.accounts()).writeNumberProperty("examined", progress.examined());
+        for (Progress.Fate fate : Progress.Fate.ALL) {
+            json.writeObjectPropertyStart(Json.name(fate))
+                    .writeNumberProperty("count", progress.of(fate).count())
+                    .writeNumberProperty("amount", progress.of(fate).amount())
+                    .writeEndObject();
+        }
+    }
+
+    private static void addSchedule(Exchange exchange) {
+        String id = id(exchange, Schedule.MAX_ID_CHARS);
+        Fields body = exchange.body(Set.of("currency", "minimum", "every_s", "first_at"));
+        long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
+        if (body.has("first_at") && firstAtMs <= 0) {
+            throw body.invalid("first_at", "must be after 1970");
+        }
+        var plan = new Schedule.Plan(terms(body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
+        writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan));
+    }
+
+    private static void stopSchedule(Exchange exchange) {
+        writeSchedule(exchange, new FinanceCommand.StopSchedule(exchange.id(3, "id")));
+    }
+
+    private static void writeSchedule(Exchange exchange, FinanceCommand command) {
+        Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
+            if (command instanceof FinanceCommand.AddSchedule
+                    && Schedule.read(answer.fork()).stopped()) {
+                throw new Problem(
+                        409, "already_stopped", "the schedule with this id was stopped; a new one needs a new id");
+            }
+            showSchedule(exchange, answer);
+        });
+    }
+
+    private static void readSchedule(Exchange exchange) {
+        Ledgers.askHome(exchange, Subject.SCHEDULE.of(exchange.id(3, "id")), answer -> showSchedule(exchange, answer));
+    }
+
+    private static void listSchedules(Exchange exchange) {
+        Ledgers.askHome(
+                exchange,
+                Subject.SCHEDULES.of(""),
+                answer -> exchange.json(
+                        200,
+                        json -> Json.objects(
+                                json, "schedules", answer.list(Schedule::read), each -> show(each, json))));
+    }
+
+    private static void showSchedule(Exchange exchange, Decoder answer) {
+        exchange.json(200, json -> show(Schedule.read(answer), json));
+    }
+
+    private static void show(Schedule schedule, JsonGenerator json) {
+        json.writeStringProperty("id", schedule.id())
+                .writeStringProperty("status", schedule.stopped() ? "stopped" : "active");
+        show(schedule.plan().terms(), json);
+        json.writeNumberProperty("every_s", schedule.plan().everyMs() / 1000);
+        Json.optional(json, "next_at", schedule.stopped() ? "" : Json.time(schedule.nextAtMs()));
+    }
+
+    private static Terms terms(Fields body) {
+        return new Terms(body.currency("currency"), body.whole("minimum", 0, Split.MAX_AMOUNT, 0));
+    }
+
+    private static void show(Terms terms, JsonGenerator json) {
+        json.writeStringProperty("currency", terms.currency()).writeNumberProperty("minimum", terms.minimum());
+    }
+
+    private static String id(Exchange exchange, int maxChars) {
+        String id = exchange.id(3, "id");
+        if (id.length() > maxChars) {
+            throw Problem.invalid(
+                    "id", "must be at most " + maxChars + " characters, since payout ids are made from it");
+        }
+        return id;
+    }
+}

@@ -1,0 +1,134 @@
+package pay.tessaly.api.finance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static pay.tessaly.money.journal.Account.IN_TRANSIT;
+import static pay.tessaly.money.journal.Account.PAYABLE;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.api.Cursor;
+import pay.tessaly.api.Views;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.money.statement.Span;
+import pay.tessaly.money.statement.Statement;
+import tools.jackson.core.JsonGenerator;
+
+/** A page of a statement, as JSON or CSV. */
+record StatementView(
+        Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page, boolean closed) {
+    private static final String CSV_TYPE = "text/csv; charset=utf-8";
+    private static final String COLUMNS = "posted_at,entry,kind,checkout,reference,gateway_operation,reason,"
+            + "currency,amount,fee,tax,payable_change,payable,in_transit\r\n";
+
+    /** An entry, with what it did to the payable balance, and the totals after it. */
+    private record Line(PlacedEntry placed, BigInteger change, Totals after) {}
+
+    static void balances(Totals totals, JsonGenerator json) {
+        json.writeNumberProperty("payable", totals.balance(PAYABLE))
+                .writeNumberProperty("in_transit", totals.balance(IN_TRANSIT));
+    }
+
+    void json(JsonGenerator json) {
+        json.writeStringProperty("seller", query.seller())
+                .writeStringProperty("currency", query.currency())
+                .writeBooleanProperty("closed", closed)
+                .writeNumberProperty("total_entries", page.whole().size());
+        balances("opening", page.opening(), json);
+        balances("closing", page.closing(), json);
+        Json.objects(json, "entries", lines(), line -> {
+            Views.entry(ledgerShard, line.placed.position(), line.placed.posted(), json);
+            balances("balance", line.after, json.writeNumberProperty("payable_change", line.change));
+        });
+        Ledgers.next(next(), json);
+    }
+
+    private static void balances(String name, Totals totals, JsonGenerator json) {
+        balances(totals, json.writeObjectPropertyStart(name));
+        json.writeEndObject();
+    }
+
+    /** The pages, one after another, make one file: only the first has the column names. */
+    Response csv() {
+        StringBuilder csv = new StringBuilder();
+        if (query.whole().equals(Span.UNSET)) {
+            csv.append(COLUMNS).append(balanceRow(!query.newestFirst()));
+        }
+        lines().forEach(line -> csv.append(row(line)));
+        String next = next();
+        if (next.isEmpty()) {
+            csv.append(balanceRow(query.newestFirst()));
+        }
+        return new Response(
+                200,
+                next.isEmpty()
+                        ? Headers.of("content-type", CSV_TYPE)
+                        : Headers.of("content-type", CSV_TYPE, "next-cursor", next),
+                csv.toString().getBytes(UTF_8));
+    }
+
+    private String balanceRow(boolean opening) {
+        return ",," + (opening ? "opening" : "closing") + "_balance,,,,," + query.currency() + ",,,,"
+                + endOfRow(opening ? page.opening() : page.closing());
+    }
+
+    private String row(Line line) {
+        Entry entry = line.placed.entry();
+        Adjustment adjustment = entry.adjustment();
+        return String.join(
+                        ",",
+                        Json.time(line.placed.posted().postedAtMs()),
+                        Views.entryId(ledgerShard, line.placed.position()),
+                        Json.name(entry.kind()),
+                        text(entry.checkout()),
+                        text(entry.transfer()),
+                        text(entry.operation()),
+                        text(adjustment == null ? "" : adjustment.reason()),
+                        entry.currency(),
+                        Long.toString(entry.split().amount()),
+                        Long.toString(entry.split().fee()),
+                        Long.toString(entry.split().tax()),
+                        line.change.toString())
+                + endOfRow(line.after);
+    }
+
+    private static String endOfRow(Totals totals) {
+        return "," + totals.balance(PAYABLE) + ',' + totals.balance(IN_TRANSIT) + "\r\n";
+    }
+
+    /** A spreadsheet would run text such as {@code =A1} and turn {@code 007} into 7, unless an apostrophe leads. */
+    static String text(String value) {
+        if (value.isEmpty()) {
+            return value;
+        }
+        return (Character.isLetter(value.codePointAt(0)) ? "\"" : "\"'") + value.replace("\"", "\"\"") + '"';
+    }
+
+    private List<Line> lines() {
+        List<Line> lines = new ArrayList<>();
+        Totals before = page.beforePage();
+        for (PlacedEntry placed : page.entries()) {
+            Totals after = Totals.ofSeller().add(before);
+            after.post(placed.entry());
+            lines.add(new Line(placed, after.balance(PAYABLE).subtract(before.balance(PAYABLE)), after));
+            before = after;
+        }
+        return query.newestFirst() ? lines.reversed() : lines;
+    }
+
+    private String next() {
+        Span whole = page.whole();
+        Span left = page.left();
+        return left.size() == 0
+                ? ""
+                : new Cursor(0, new long[] {whole.from(), whole.to(), left.from(), left.to()}).text(placement);
+    }
+}

@@ -1,0 +1,89 @@
+package pay.tessaly.api.finance;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Views;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.Remittance;
+import pay.tessaly.money.finance.Remittances;
+import pay.tessaly.money.journal.Totals;
+import tools.jackson.core.JsonGenerator;
+
+/** Remittances of held tax. */
+public final class TaxRoutes {
+    public static final List<Route> ALL = List.of(
+            new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit),
+            new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
+            new Route("GET", "/v1/tax-remittances", Access.READ, TaxRoutes::list));
+
+    private TaxRoutes() {}
+
+    private static void remit(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        Fields body = exchange.body(Set.of("currency", "amount"));
+        String currency = body.currency("currency");
+        long amount = body.amount("amount");
+        readCollected(
+                exchange,
+                currency,
+                collected -> Ledgers.write(
+                        exchange,
+                        Ledgers.home(exchange),
+                        new FinanceCommand.Remit(id, currency, amount, exchange.keyName(), collected),
+                        answer -> answer(exchange, answer)));
+    }
+
+    private static void readCollected(Exchange exchange, String currency, Consumer<BigInteger> then) {
+        readTotals(
+                exchange,
+                currency,
+                earlier -> readTotals(exchange, currency, later -> then.accept(Remittances.collected(earlier, later))));
+    }
+
+    private static void readTotals(Exchange exchange, String currency, Consumer<Totals> then) {
+        BalanceRoutes.sumShards(
+                exchange,
+                new Query.ShardTotals(),
+                byCurrency -> then.accept(byCurrency.getOrDefault(currency, Totals.ofAllAccounts())));
+    }
+
+    private static void read(Exchange exchange) {
+        Ledgers.askHome(exchange, Subject.REMITTANCE.of(exchange.id(3, "id")), answer -> answer(exchange, answer));
+    }
+
+    private static void list(Exchange exchange) {
+        Ledgers.askHome(
+                exchange,
+                Subject.REMITTANCES.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
+                page -> Ledgers.showPage(exchange, "remittances", page, Remittance::read, TaxRoutes::show));
+    }
+
+    private static void answer(Exchange exchange, Decoder answer) {
+        exchange.json(200, json -> show(Remittance.read(answer), json));
+    }
+
+    private static void show(Remittance remittance, JsonGenerator json) {
+        json.writeStringProperty("id", remittance.id());
+        if (remittance.position() == Remittance.REFUSED) {
+            json.writeStringProperty("status", "failed").writeStringProperty("reason", "exceeds_held");
+        } else {
+            json.writeStringProperty("status", "posted")
+                    .writeStringProperty("entry", Views.entryId(Finance.HOME, remittance.position()));
+        }
+        json.writeStringProperty("currency", remittance.currency())
+                .writeNumberProperty("amount", remittance.amount())
+                .writeStringProperty("key", remittance.keyName())
+                .writeStringProperty("created_at", Json.time(remittance.createdAtMs()));
+    }
+}

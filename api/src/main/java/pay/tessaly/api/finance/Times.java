@@ -1,0 +1,46 @@
+package pay.tessaly.api.finance;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import pay.tessaly.api.Problem;
+
+/** Dates and times in requests. A date is a day in UTC. */
+public final class Times {
+    private Times() {}
+
+    /** The day's number from 1970, if it is over. */
+    public static long pastDay(String field, String text, long nowMs) {
+        if (!isDate(text) || endMs(field, text) > nowMs) {
+            throw Problem.invalid(field, "must be a day that has ended in UTC, such as 2026-12-31");
+        }
+        return LocalDate.parse(text).toEpochDay();
+    }
+
+    /** A time, or the start of a day. */
+    static long startMs(String field, String text) {
+        return parse(field, text, 0);
+    }
+
+    /** A time, or the end of a day. */
+    static long endMs(String field, String text) {
+        return parse(field, text, 1);
+    }
+
+    private static long parse(String field, String text, int daysLater) {
+        try {
+            OffsetDateTime time = isDate(text)
+                    ? LocalDate.parse(text).plusDays(daysLater).atStartOfDay().atOffset(ZoneOffset.UTC)
+                    : OffsetDateTime.parse(text);
+            // Entries have whole milliseconds, so a bound between two of them belongs to the later.
+            return time.toInstant().plusNanos(999_999).toEpochMilli();
+        } catch (DateTimeException | ArithmeticException _) {
+            throw Problem.invalid(field, "must be a date such as 2026-12-31, or a time such as 2026-12-31T09:30:00Z");
+        }
+    }
+
+    private static boolean isDate(String text) {
+        return text.length() == "2026-12-31".length();
+    }
+}

@@ -1,0 +1,2 @@
+/** The finance team's calls. */
+package pay.tessaly.api.finance;

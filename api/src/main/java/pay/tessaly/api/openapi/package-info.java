@@ -1,0 +1,2 @@
+/** The API's description of itself. */
+package pay.tessaly.api.openapi;

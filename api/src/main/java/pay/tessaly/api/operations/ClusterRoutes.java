@@ -1,0 +1,183 @@
+package pay.tessaly.api.operations;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import pay.tessaly.api.ClusterInspector;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.directory.ClusterStatus;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.health.HealthReport;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.ShardKinds;
+import tools.jackson.core.JsonGenerator;
+
+/** Founding the cluster, looking at it, and taking nodes out of it. */
+public final class ClusterRoutes {
+    private static final int MAX_NODES = 10_000;
+    private static final int MAX_SHARDS = 16_384;
+
+    private final Node node;
+    private final ClusterInspector inspector;
+
+    /** Whether this node has asked for the founding, and has yet to say that it happened. */
+    private final AtomicBoolean asked = new AtomicBoolean();
+
+    public ClusterRoutes(Node node) {
+        this.node = node;
+        inspector = new ClusterInspector(node);
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
+                new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
+                new Route(
+                        "POST",
+                        "/v1/cluster/nodes/{name}/start-without",
+                        Route.Access.ADMIN,
+                        exchange -> inspector.startWithout(exchange, member(exchange))),
+                new Route(
+                        "PUT",
+                        "/v1/cluster/nodes/{name}/drain",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.DRAINING)),
+                new Route(
+                        "DELETE",
+                        "/v1/cluster/nodes/{name}/drain",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.ACTIVE)),
+                new Route(
+                        "DELETE",
+                        "/v1/cluster/nodes/{name}",
+                        Route.Access.ADMIN,
+                        exchange -> setState(exchange, Member.State.REMOVED)));
+    }
+
+    private void init(Exchange exchange) {
+        Fields body = exchange.body(Set.of("nodes", "checkout_shards", "ledger_shards"));
+        Founding founding = ShardKinds.founding(
+                (int) body.whole("nodes", Shard.REPLICAS, MAX_NODES),
+                (int) body.whole("checkout_shards", 1, MAX_SHARDS, 0),
+                (int) body.whole("ledger_shards", 1, MAX_SHARDS, 0));
+        if (node.isFounded()) {
+            exchange.json(
+                    200,
+                    json -> json.writeBooleanProperty("created", asked.getAndSet(false))
+                            .writeStringProperty("cluster", exchange.placement().clusterName()));
+        } else if (node.view().hasPlacement()) {
+            throw Problem.unavailable("the shards are electing their first leaders");
+        } else {
+            asked.set(true);
+            throw Problem.unavailable(node.found(founding));
+        }
+    }
+
+    private static void setState(Exchange exchange, Member.State state) {
+        String name = member(exchange);
+        exchange.reactor()
+                .router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryCommand.SetState(
+                                exchange.reactor().loop().random().nextLong(Long.MAX_VALUE), name, state),
+                        answer -> exchange.run(() -> {
+                            String obstacle = Exchange.body(answer).text();
+                            if (!obstacle.isEmpty()) {
+                                throw new Problem(409, "cannot_change_node", obstacle);
+                            }
+                            exchange.json(
+                                    200,
+                                    json -> json.writeStringProperty("name", name)
+                                            .writeStringProperty("state", Json.name(state)));
+                        }));
+    }
+
+    private static String member(Exchange exchange) {
+        String name = exchange.id(4, "name");
+        if (exchange.placement().member(name) == null) {
+            throw Problem.notFound("the cluster has no such node");
+        }
+        return name;
+    }
+
+    private void status(Exchange exchange) {
+        inspector.status(
+                exchange,
+                (status, fromDirectory) -> exchange.json(
+                        200, json -> show(status, json.writeBooleanProperty("from_directory", fromDirectory))));
+    }
+
+    private static String stateAt(ClusterStatus status, String node, Shard shard) {
+        List<ReplicaStatus> replicas = status.alive().get(node);
+        return replicas == null
+                ? "down"
+                : Json.name(replicas.stream()
+                        .filter(replica -> replica.shard() == shard.id())
+                        .map(ReplicaStatus::state)
+                        .findFirst()
+                        .orElse(ReplicaStatus.State.LOADING));
+    }
+
+    private static void show(HealthReport health, JsonGenerator json) {
+        Json.objects(
+                json.writeBooleanProperty("impaired", health.impaired()),
+                "failing_checks",
+                health.failures(),
+                failure -> json.writeStringProperty("check", failure.check())
+                        .writeStringProperty("detail", failure.detail()));
+    }
+
+    private static void show(ClusterStatus status, JsonGenerator json) {
+        Placement placement = status.placement();
+        int[] leaders = status.leaders();
+        json.writeStringProperty("cluster", placement.clusterName())
+                .writeNumberProperty("version", placement.version());
+        Json.objects(
+                json,
+                "nodes",
+                placement.members(),
+                member -> show(
+                        status.health().getOrDefault(member.name(), HealthReport.HEALTHY),
+                        json.writeStringProperty("name", member.name())
+                                .writeStringProperty("address", member.address())
+                                .writeStringProperty("zone", member.zone())
+                                .writePOJOProperty("roles", member.roles())
+                                .writeNumberProperty("cores", member.cores())
+                                .writeStringProperty("state", Json.name(member.state()))
+                                .writeBooleanProperty("alive", status.alive().containsKey(member.name()))));
+        Json.objects(json, "shards", placement.shards(), shard -> {
+            List<String> nodes = shard.assignments().stream()
+                    .map(Shard.ReplicaAssignment::node)
+                    .toList();
+            json.writeNumberProperty("id", shard.id())
+                    .writeStringProperty("kind", shard.kind())
+                    .writePOJOProperty("replicas", nodes);
+            Json.optional(
+                    json, "leader", leaders[shard.id()] == Shard.NO_REPLICA_ID ? "" : nodes.get(leaders[shard.id()]));
+            json.writeStringProperty("preferred_leader", shard.node(shard.preferred()))
+                    .writePOJOProperty(
+                            "replica_states",
+                            nodes.stream()
+                                    .map(name -> stateAt(status, name, shard))
+                                    .toList());
+            Shard.Move move = shard.move();
+            if (move != null) {
+                json.writeObjectPropertyStart("move")
+                        .writeStringProperty("from", move.from())
+                        .writeStringProperty("to", move.to())
+                        .writeStringProperty("state", stateAt(status, move.to(), shard))
+                        .writeEndObject();
+            }
+        });
+    }
+}

@@ -1,0 +1,2 @@
+/** The calls about nodes and the cluster. */
+package pay.tessaly.api.operations;

@@ -1,0 +1,84 @@
+package pay.tessaly.api.payments;
+
+import java.util.function.Supplier;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.access.CallbackSecrets;
+import pay.tessaly.api.reconcile.LateFactCallbacks;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import tools.jackson.core.JacksonException;
+
+/** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
+public record CallbackRoute(CallbackSecrets secrets) {
+    private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
+
+    public Route route() {
+        return new Route("POST", "/v1/gateway/events", Route.Access.GATEWAY, this::handle);
+    }
+
+    private void handle(Exchange exchange) {
+        if (!secrets.haveSigned(exchange)) {
+            throw new Problem(
+                    401,
+                    "bad_signature",
+                    "the webhook-signature is wrong, or the webhook-timestamp is over 5 minutes off");
+        }
+        GatewayOperation operation =
+                parse(() -> GatewayOperation.ofCallback(exchange.request().body()));
+        OperationRef ref = new References(exchange.placement().clusterName()).parse(operation.reference());
+        if (ref == null) {
+            exchange.respond(TAKEN);
+            return;
+        }
+        Runnable bookLateFact = () -> LateFactCallbacks.take(exchange, operation, ref, () -> exchange.respond(TAKEN));
+        if (operation.isLateFact()) {
+            bookLateFact.run();
+        } else if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
+                && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
+            // Without its fingerprint it is logged unasked, and might settle a call that waits for a search.
+            exchange.respond(TAKEN);
+        } else if (operation.gatewayResult() instanceof GatewayResult.Decided decided) {
+            exchange.write(
+                    exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
+                    settling(exchange, decided.toOutcome(ref), operation),
+                    _ -> bookLateFact.run());
+        } else {
+            exchange.respond(TAKEN);
+        }
+    }
+
+    /** The leader compares the operation with its call. Those of release 0.2 can't, and would log the fingerprint. */
+    private static Command settling(Exchange exchange, Outcome outcome, GatewayOperation operation) {
+        Command settle = Command.settle(outcome);
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            return settle;
+        }
+        long fingerprint = operation.fingerprint();
+        return out -> {
+            settle.write(out);
+            out.number(fingerprint);
+        };
+    }
+
+    private static <T> T parse(Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (JacksonException _) {
+            throw new Problem(400, "malformed_json", "the body is not valid JSON");
+        } catch (MalformedException wrong) {
+            throw Problem.invalid("operation", "is invalid: " + wrong.getMessage());
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package pay.tessaly.api.payments;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Valid;
+import pay.tessaly.api.Views;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Saga;
+
+/** Checkouts, refunds and payouts. */
+public final class PaymentRoutes {
+    private static final Set<String> ORDER_FIELDS =
+            Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture");
+    private static final Set<String> LEG_FIELDS = Set.of("seller", "amount", "fee", "tax");
+    private static final String CHECKOUT = "/v1/checkouts/{id}";
+    private static final String REFUND = "/v1/checkouts/{checkout}/refunds/{id}";
+    private static final String PAYOUT = "/v1/sellers/{seller}/payouts/{id}";
+
+    private PaymentRoutes() {}
+
+    public static List<Route> all(ResentTransfers resent) {
+        return List.of(
+                new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
+                new Route(
+                        "GET",
+                        CHECKOUT,
+                        Access.READ,
+                        exchange -> checkout(exchange).read()),
+                new Route(
+                        "POST",
+                        CHECKOUT + "/cancel",
+                        Access.CHECKOUT,
+                        exchange -> signal(exchange, CheckoutCommand.Action.CANCEL)),
+                new Route(
+                        "POST",
+                        CHECKOUT + "/capture",
+                        Access.CHECKOUT,
+                        exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
+                new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent)),
+                new Route(
+                        "GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
+                new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent)),
+                new Route(
+                        "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
+    }
+
+    private static void submit(Exchange exchange) {
+        SagaCall<Checkout> call = checkout(exchange);
+        call.requireRoom();
+        call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order(exchange.body(ORDER_FIELDS))));
+    }
+
+    private static Order order(Fields body) {
+        String capture = body.has("capture") ? body.text("capture") : "automatic";
+        if (!capture.equals("automatic") && !capture.equals("manual")) {
+            throw body.invalid("capture", "must be automatic or manual");
+        }
+        return new Order(
+                body.id("shopper"),
+                body.currency("currency"),
+                Valid.paymentMethod("payment_method", body.text("payment_method")),
+                (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S),
+                capture.equals("manual"),
+                legs(body));
+    }
+
+    private static List<Order.Leg> legs(Fields body) {
+        List<Order.Leg> legs = new ArrayList<>();
+        for (Fields leg : body.objects("legs", Order.MAX_LEGS, LEG_FIELDS)) {
+            String seller = leg.id("seller");
+            long amount = leg.amount("amount");
+            long fee = leg.whole("fee", 0, Split.MAX_AMOUNT, 0);
+            long tax = leg.whole("tax", 0, Split.MAX_AMOUNT, 0);
+            if (fee + tax > amount) {
+                throw leg.invalid("amount", "must be at least fee plus tax");
+            }
+            for (Order.Leg earlier : legs) {
+                if (earlier.seller().equals(seller)) {
+                    throw leg.invalid("seller", "has another leg in this checkout");
+                }
+            }
+            legs.add(new Order.Leg(seller, new Split(amount, fee, tax)));
+        }
+        return legs;
+    }
+
+    private static void signal(Exchange exchange, CheckoutCommand.Action action) {
+        SagaCall<Checkout> call = checkout(exchange);
+        if (action == CheckoutCommand.Action.CAPTURE) {
+            call.requireRoom();
+        }
+        call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
+    }
+
+    private static void askRefund(Exchange exchange, ResentTransfers resent) {
+        SagaCall<Refund> call = refund(exchange);
+        Fields body = exchange.body(Set.of("seller", "amount"));
+        call.write(
+                new CheckoutCommand.AskRefund(
+                        exchange.target().segment(3),
+                        exchange.target().segment(5),
+                        body.id("seller"),
+                        body.amount("amount")),
+                resent);
+    }
+
+    private static void payOut(Exchange exchange, ResentTransfers resent) {
+        SagaCall<Payout> call = payout(exchange);
+        Fields body = exchange.body(Set.of("currency", "amount"));
+        call.write(
+                new LedgerCommand.PayOut(
+                        exchange.target().segment(3),
+                        exchange.target().segment(5),
+                        body.currency("currency"),
+                        body.amount("amount")),
+                resent);
+    }
+
+    private static SagaCall<Checkout> checkout(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        return new SagaCall<>(
+                exchange, exchange.placement().owner(ShardKinds.CHECKOUT, id), id, Checkout::read, Views::checkout);
+    }
+
+    private static SagaCall<Refund> refund(Exchange exchange) {
+        String checkout = exchange.id(3, "checkout");
+        return new SagaCall<>(
+                exchange,
+                exchange.placement().owner(ShardKinds.CHECKOUT, checkout),
+                Saga.key(checkout, exchange.id(5, "id")),
+                Refund::read,
+                Views::refund);
+    }
+
+    private static SagaCall<Payout> payout(Exchange exchange) {
+        String seller = exchange.id(3, "seller");
+        return new SagaCall<>(
+                exchange,
+                exchange.placement().owner(ShardKinds.LEDGER, seller),
+                Saga.key(seller, exchange.id(5, "id")),
+                Payout::read,
+                Views::payout);
+    }
+}

@@ -1,0 +1,134 @@
+package pay.tessaly.api.payments;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Transfer;
+import tools.jackson.core.JsonGenerator;
+
+/** A request about one saga. It answers with the saga, after the wait that the request asks for. */
+final class SagaCall<S extends Saga> {
+    private static final int MAX_WAIT_S = 60;
+
+    /** A wait is made in parts, so that a shard soon forgets a client who has left. */
+    private static final long MAX_HOLD_MS = 10_000;
+
+    private static final long RETRY_MS = 100;
+    private static final Pattern SECONDS = Pattern.compile("[0-9]{1,2}(\\.[0-9]{1,9})?");
+
+    private final Exchange exchange;
+    private final Shard shard;
+    private final String key;
+    private final BiFunction<String, Decoder, S> reader;
+    private final BiConsumer<S, JsonGenerator> view;
+    private final Query.Until until;
+    private final long deadlineMs;
+    /** Null until the wait begins. */
+    private @Nullable S latest;
+
+    SagaCall(
+            Exchange exchange,
+            Shard shard,
+            String key,
+            BiFunction<String, Decoder, S> reader,
+            BiConsumer<S, JsonGenerator> view) {
+        this.exchange = exchange;
+        this.shard = shard;
+        this.key = key;
+        this.reader = reader;
+        this.view = view;
+        String wait = exchange.target().parameter("wait");
+        if (wait != null && !(SECONDS.matcher(wait).matches() && Double.parseDouble(wait) <= MAX_WAIT_S)) {
+            throw Problem.invalid("wait", "must be a number of seconds from 0 to " + MAX_WAIT_S);
+        }
+        deadlineMs = wait == null
+                ? Long.MIN_VALUE
+                : exchange.reactor().loop().nowMs() + (long) (Double.parseDouble(wait) * 1000);
+        until = switch (exchange.target().parameter("until")) {
+            case null -> Query.Until.FINAL;
+            case "final" -> Query.Until.FINAL;
+            case "authorized" ->
+                shard.kind().equals(ShardKinds.CHECKOUT) && !Saga.hasOwner(key)
+                        ? Query.Until.AUTHORIZED
+                        : Query.Until.FINAL;
+            default -> throw Problem.invalid("until", "must be authorized or final");
+        };
+    }
+
+    void requireRoom() {
+        exchange.requireRoomAt(shard);
+    }
+
+    void write(Command command) {
+        exchange.write(shard, command, this::onSaga);
+        trace();
+    }
+
+    void write(Transfer transfer, ResentTransfers resent) {
+        resent.write(exchange, shard, transfer, this::onSaga);
+        trace();
+    }
+
+    private void trace() {
+        String traceId = exchange.traceId();
+        if (traceId != null) {
+            exchange.reactor().router().read(shard.id(), new Query.Trace(key, traceId), 0, _ -> {});
+        }
+    }
+
+    void read() {
+        exchange.read(shard, new Query.Find(key, Query.Until.NOW, 0), this::onSaga);
+    }
+
+    private void onSaga(Decoder answer) {
+        awaitFrom(reader.apply(key, answer));
+    }
+
+    /** The saga is saved, so from here on no failure may become an error: the worst is an early answer. */
+    private void awaitFrom(S saga) {
+        Reactor reactor = exchange.reactor();
+        if (deadlineMs == Long.MIN_VALUE
+                || until.holdsFor(saga)
+                || reactor.loop().nowMs() >= deadlineMs) {
+            show(saga);
+            return;
+        }
+        if (exchange.isAnswered()) {
+            return;
+        }
+        if (latest == null) {
+            exchange.hold(() -> show(requireNonNull(latest)));
+        }
+        latest = saga;
+        long holdMs = Math.clamp(deadlineMs - reactor.loop().nowMs(), 1, MAX_HOLD_MS);
+        reactor.router()
+                .read(
+                        shard.id(),
+                        new Query.Find(key, until, holdMs),
+                        holdMs,
+                        answer -> exchange.run(() -> {
+                            switch (answer) {
+                                case Answer.Ok _ -> onSaga(Exchange.open(answer));
+                                case Answer.Refused refused when refused.overloaded() -> show(saga);
+                                default -> reactor.loop().schedule(RETRY_MS, () -> exchange.run(() -> awaitFrom(saga)));
+                            }
+                        }));
+    }
+
+    private void show(S saga) {
+        exchange.json(exchange.isRead() || saga.isFinal() ? 200 : 202, json -> view.accept(saga, json));
+    }
+}

@@ -1,0 +1,2 @@
+/** Checkouts, refunds, payouts and callbacks. */
+package pay.tessaly.api.payments;

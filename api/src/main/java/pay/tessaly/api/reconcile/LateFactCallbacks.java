@@ -1,0 +1,59 @@
+package pay.tessaly.api.reconcile;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.backoffice.reconcile.ReconcileExtension;
+import pay.tessaly.engine.gateway.FeedRows;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.OperationRef;
+
+/** Books the late fact that a callback may tell of. Whether it is one is for the shard to say, by the fact's parent. */
+public final class LateFactCallbacks {
+    private LateFactCallbacks() {}
+
+    /**
+     * A decline is a late fact only if that very operation had succeeded. So offer it after it has had its chance to
+     * settle the call: in the other order, a success could commit in between, and the failure would be lost.
+     */
+    public static void take(Exchange exchange, GatewayOperation operation, OperationRef ref, Runnable then) {
+        Movement fact = factIn(operation);
+        if (fact == null
+                || !exchange.placement().featureLevel().atLeast(fact.type().since())) {
+            then.run();
+            return;
+        }
+        exchange.write(
+                exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
+                ReconcileExtension.addressed(new ReconcileCommand.TakeBack(fact, ref)),
+                _ -> then.run());
+    }
+
+    /** What has no parent or isn't understood is left to the feed. */
+    private static @Nullable Movement factIn(GatewayOperation operation) {
+        boolean declined = operation.status().equals("declined");
+        Movement.Type type = Movement.Type.named(operation.type());
+        if (type == null
+                || !(declined || (type.isLateFact() && operation.status().equals("succeeded")))) {
+            return null;
+        }
+        Movement told = FeedRows.movement(
+                operation.id(),
+                operation.type(),
+                operation.currency(),
+                Long.toString(operation.amount()),
+                operation.parent());
+        if (!declined) {
+            return told.parent().isEmpty() ? null : told;
+        }
+        Movement.Type failure = switch (told.type()) {
+            case CAPTURE -> Movement.Type.CAPTURE_FAILURE;
+            case REFUND -> Movement.Type.REFUND_FAILURE;
+            case PAYOUT -> Movement.Type.PAYOUT_FAILURE;
+            default -> null;
+        };
+        return failure == null ? null : new Movement(told.id(), failure, told.currency(), told.amount(), told.id());
+    }
+}

@@ -1,0 +1,161 @@
+package pay.tessaly.api.reconcile;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Route;
+import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.backoffice.reconcile.ShardStatus;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.reconcile.Position;
+import pay.tessaly.money.reconcile.Sums;
+import tools.jackson.core.JsonGenerator;
+
+/** Both sides' totals, summed over the shards. */
+public final class StatusRoute {
+    public static final Route ROUTE = new Route("GET", "/v1/reconciliation", Route.Access.READ, StatusRoute::handle);
+
+    private StatusRoute() {}
+
+    /**
+     * The clearing account is read between two looks at the shards. If every shard rested at the same place both
+     * times, nothing was in flight, and the account must equal the gateway's total.
+     */
+    private static void handle(Exchange exchange) {
+        readShards(
+                exchange,
+                before -> exchange.readAll(ShardKinds.LEDGER, new Query.ShardTotals(), answers -> {
+                    Map<String, Totals> accounts = new TreeMap<>();
+                    answers.forEach(answer -> Journal.addTotals(answer, accounts));
+                    if (places(before).contains(ShardStatus.UNKNOWN)) {
+                        answer(exchange, before, accounts, false);
+                    } else {
+                        readShards(
+                                exchange,
+                                after -> answer(
+                                        exchange,
+                                        after,
+                                        accounts,
+                                        places(before).equals(places(after))));
+                    }
+                }));
+    }
+
+    /** The positions are read last, so that as a rule they cover every row that the shards have seen. */
+    private static void answer(
+            Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest) {
+        Map<Integer, Position> positions = new TreeMap<>();
+        Runnable respond = () -> exchange.json(200, json -> show(shards, accounts, atRest, positions, json));
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            respond.run();
+            return;
+        }
+        List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()
+                .limit(shards.getFirst().feeds().size())
+                .toList();
+        exchange.readEach(readers, new ReconcileQuery.Positions(), answers -> {
+            answers.forEach(each -> each.list(in -> positions.put(in.count(), Position.read(in))));
+            respond.run();
+        });
+    }
+
+    private static void showPosition(Position position, JsonGenerator json) {
+        Json.objects(
+                json.writeNumberProperty("balances_up_to", position.seq()),
+                "balances",
+                position.net().currencies(),
+                currency -> json.writeStringProperty("currency", currency)
+                        .writeNumberProperty("amount", position.net().of(currency)));
+    }
+
+    private static List<Long> places(List<ShardStatus> shards) {
+        return shards.stream().map(ShardStatus::restsAt).toList();
+    }
+
+    private static void readShards(Exchange exchange, Consumer<List<ShardStatus>> then) {
+        exchange.readEach(
+                ShardKinds.shards(exchange.placement()),
+                new ReconcileQuery.Status(),
+                answers -> then.accept(answers.stream().map(ShardStatus::read).toList()));
+    }
+
+    private static void show(
+            List<ShardStatus> shards,
+            Map<String, Totals> accounts,
+            boolean atRest,
+            Map<Integer, Position> positions,
+            JsonGenerator json) {
+        Sums gateway = new Sums();
+        Sums ledger = new Sums();
+        accounts.keySet().forEach(currency -> gateway.add(currency, 0));
+        for (ShardStatus shard : shards) {
+            gateway.add(shard.atGateway());
+            ledger.add(shard.inLedger());
+        }
+        ledger.currencies().forEach(currency -> gateway.add(currency, 0));
+        Function<String, Totals> totals = currency -> accounts.getOrDefault(currency, Totals.ofAllAccounts());
+        Function<String, BigInteger> clearing =
+                currency -> totals.apply(currency).balance(Account.CLEARING).negate();
+        boolean match = gateway.currencies().stream()
+                .allMatch(currency -> gateway.of(currency).equals(ledger.of(currency))
+                        && (!atRest || gateway.of(currency).equals(clearing.apply(currency))));
+        json.writeBooleanProperty("totals_match", match)
+                .writeNumberProperty(
+                        "open_breaks",
+                        shards.stream().mapToLong(ShardStatus::openBreaks).sum())
+                .writeNumberProperty(
+                        "matched",
+                        shards.stream().mapToLong(ShardStatus::matched).sum())
+                .writeNumberProperty(
+                        "in_flight",
+                        shards.stream().mapToLong(ShardStatus::waiting).sum())
+                .writeBooleanProperty("at_rest", atRest);
+        if (shards.stream().noneMatch(shard -> shard.lagMs() == ShardStatus.UNKNOWN)) {
+            json.writeNumberProperty(
+                    "lag_ms",
+                    shards.stream().mapToLong(ShardStatus::lagMs).max().orElseThrow());
+        }
+        Json.objects(
+                json,
+                "currencies",
+                gateway.currencies(),
+                currency -> json.writeStringProperty("currency", currency)
+                        .writeNumberProperty("gateway", gateway.of(currency))
+                        .writeNumberProperty("ledger", ledger.of(currency))
+                        .writeNumberProperty("clearing", clearing.apply(currency))
+                        .writeNumberProperty("suspense", totals.apply(currency).balance(Account.SUSPENSE)));
+        int gateways =
+                shards.stream().mapToInt(shard -> shard.feeds().size()).min().orElseThrow();
+        Json.objects(json, "feeds", IntStream.range(0, gateways).boxed().toList(), index -> {
+            List<ShardStatus.Feed> seen =
+                    shards.stream().map(shard -> shard.feeds().get(index)).toList();
+            json.writeNumberProperty(
+                    "position",
+                    seen.stream().mapToLong(ShardStatus.Feed::position).min().orElseThrow());
+            Json.optional(
+                    json,
+                    "problem",
+                    seen.stream()
+                            .map(ShardStatus.Feed::problem)
+                            .max(Comparator.naturalOrder())
+                            .orElseThrow());
+            Position position = positions.get(index);
+            if (position != null) {
+                showPosition(position, json);
+            }
+        });
+    }
+}

@@ -1,0 +1,2 @@
+/** The calls about reconciliation. */
+package pay.tessaly.api.reconcile;

@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>pay.tessaly</groupId>
+    <artifactId>tessaly-pay</artifactId>
+    <version>0.2.2</version>
+  </parent>
+
+  <artifactId>tessaly-backoffice</artifactId>
+  <description>The work beside checkouts: reconciliation, payout runs, webhooks and verification.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-engine</artifactId>
+    </dependency>
+  </dependencies>
+
+  <profiles>
+    <profile>
+      <id>checks</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>pay.tessaly</groupId>
+          <artifactId>tessaly-engine</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
+</project>

@@ -1,0 +1,80 @@
+package pay.tessaly.backoffice.events;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Stored;
+import tools.jackson.core.JsonGenerator;
+
+/** One outcome, as its record in the archive. */
+public record Event(int kind, String key, byte[] value) implements Encodable {
+    public static final List<String> TYPES = List.of(
+            "checkout.completed",
+            "checkout.compensated",
+            "refund.succeeded",
+            "refund.failed",
+            "payout.paid",
+            "payout.failed",
+            "payout.returned",
+            "chargeback.booked",
+            "chargeback.reversed",
+            "capture.failed",
+            "refund.returned",
+            "fee.booked",
+            "bank_transfer.booked",
+            "break.opened",
+            "break.resolved");
+
+    /** @param subject with the type, it names the event, also after a restore */
+    public record View(String type, String subject, Consumer<JsonGenerator> data) {
+        String id() {
+            return "evt_" + UUID.nameUUIDFromBytes((type + ' ' + subject).getBytes(UTF_8));
+        }
+
+        public void write(JsonGenerator json) {
+            data.accept(json.writeStringProperty("id", id())
+                    .writeStringProperty("type", type)
+                    .writeObjectPropertyStart("data"));
+            json.writeEndObject();
+        }
+    }
+
+    /** Null for a record that is no event. A returned payout shows as the payout, and not as its late fact too. */
+    static @Nullable Event of(Archive.Item item) {
+        boolean isEvent = switch (item.kind()) {
+            case Stored.CHECKOUT, Stored.REFUND, Stored.PAYOUT, Stored.BREAK -> true;
+            case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
+            default -> false;
+        };
+        return isEvent ? new Event(item.kind(), item.key(), item.value().rest()) : null;
+    }
+
+    public static String typeOf(LateFact fact) {
+        return switch (fact.booked().movement().type()) {
+            case CHARGEBACK -> "chargeback.booked";
+            case CHARGEBACK_REVERSAL -> "chargeback.reversed";
+            case CAPTURE_FAILURE -> "capture.failed";
+            case REFUND_FAILURE -> "refund.returned";
+            case FEE -> "fee.booked";
+            case BANK_TRANSFER -> "bank_transfer.booked";
+            case CAPTURE, REFUND, PAYOUT, PAYOUT_RETURN, PAYOUT_FAILURE, UNKNOWN, UNKNOWN_IN, UNKNOWN_OUT -> "";
+        };
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(kind).text(key).bytes(value);
+    }
+
+    static Event read(Decoder in) {
+        return new Event(in.count(), in.text(), in.bytes());
+    }
+}

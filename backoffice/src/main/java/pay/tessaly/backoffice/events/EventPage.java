@@ -1,0 +1,54 @@
+package pay.tessaly.backoffice.events;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * A run of one shard's events.
+ *
+ * @param more whether the archive goes on after {@code next}
+ */
+public record EventPage(List<Event> events, long next, boolean more) implements Encodable {
+    /** A ledger shard's archive is mostly entries, and passing these takes a millisecond or two. */
+    private static final int MAX_RECORDS = 20_000;
+
+    /** Null if no record starts at that position. */
+    static @Nullable EventPage scan(Archive archive, long from, int limit) {
+        return scan(archive, new Backlog.Span(from, Long.MAX_VALUE), limit, _ -> {});
+    }
+
+    /** @param positions is given each event's */
+    static @Nullable EventPage scan(Archive archive, Backlog.Span span, int limit, LongConsumer positions) {
+        List<Event> events = new ArrayList<>();
+        long[] next = {archive.end()};
+        int[] left = {MAX_RECORDS};
+        boolean valid = archive.scan(span.from(), item -> {
+            Event event = Event.of(item);
+            if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
+                next[0] = item.position();
+                return false;
+            }
+            if (event != null) {
+                events.add(event);
+                positions.accept(item.position());
+            }
+            return true;
+        });
+        return valid ? new EventPage(events, next[0], next[0] < archive.end()) : null;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(events, Event::write).number(next).flag(more);
+    }
+
+    public static EventPage read(Decoder in) {
+        return new EventPage(in.list(Event::read), in.number(), in.flag());
+    }
+}

@@ -1,0 +1,172 @@
+package pay.tessaly.backoffice.events;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** A shard's events on one replica. Its only command replaces its only state: how far each webhook has got. */
+public final class EventsExtension implements StateMachineExtension {
+    /** After a change of leader, at most about this much is sent again. */
+    private static final long COMMIT_MS = 1000;
+
+    final Reactor reactor;
+    final Archive archive;
+    final Seal seal;
+    final Receiver.Factory receivers;
+    final Function<Event, Event.View> views;
+    private final Shard shard;
+    private final Map<String, DeliveryPosition> positions = new TreeMap<>();
+    private FeatureLevel level = FeatureLevel.V0_2;
+
+    public EventsExtension(
+            Reactor reactor,
+            Shard shard,
+            Archive archive,
+            Seal seal,
+            Receiver.Factory receivers,
+            Function<Event, Event.View> views) {
+        this.views = views;
+        this.reactor = reactor;
+        this.shard = shard;
+        this.archive = archive;
+        this.seal = seal;
+        this.receivers = receivers;
+    }
+
+    @Override
+    public void check(Decoder command) {
+        throw new MalformedException("only a shard's own leader moves its webhooks on");
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs) {
+        load(command);
+        return Verdict.OK;
+    }
+
+    @Override
+    public void upgrade(FeatureLevel next) {
+        level = next;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        write(positions, out);
+    }
+
+    /** It names its level, since the shard's may rise before a command is applied. */
+    private void write(Map<String, DeliveryPosition> reached, Encoder out) {
+        level.writeMark(out)
+                .list(reached.entrySet(), (each, to) -> each.getValue().write(level, to.text(each.getKey())));
+    }
+
+    @Override
+    public void load(Decoder image) {
+        FeatureLevel written = FeatureLevel.readMark(image);
+        positions.clear();
+        for (int left = image.count(); left > 0; left--) {
+            positions.put(image.text(), DeliveryPosition.read(written, image));
+        }
+    }
+
+    @Override
+    public Duty lead(Leader leader) {
+        return new Dispatch(this, leader);
+    }
+
+    /** Keeps one delivery going for each webhook in the settings. */
+    private static final class Dispatch implements Duty {
+        private final EventsExtension extension;
+        private final Leader leader;
+        private final Map<String, Delivery> deliveries = new TreeMap<>();
+        private Map<String, String> settings = Map.of();
+        private long commitDueMs = Long.MIN_VALUE;
+
+        Dispatch(EventsExtension extension, Leader leader) {
+            this.extension = extension;
+            this.leader = leader;
+        }
+
+        @Override
+        public void tick() {
+            Placement placement = extension.reactor.view().placement();
+            follow(placement);
+            deliveries.values().stream()
+                    .filter(delivery -> WebhookSuspension.maySend(delivery.webhook(), placement))
+                    .forEach(Delivery::proceed);
+            long nowMs = extension.reactor.loop().nowMs();
+            if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
+                commitDueMs = nowMs + COMMIT_MS;
+                Map<String, DeliveryPosition> reached = new TreeMap<>();
+                deliveries.forEach((name, delivery) -> reached.put(name, delivery.position()));
+                Encodable command = out -> extension.write(reached, out);
+                if (!Arrays.equals(command.toBytes(), extension.toBytes())) {
+                    leader.propose(StateMachineExtension.addressed(EVENTS, command));
+                }
+            }
+        }
+
+        private void follow(Placement placement) {
+            if (placement.settings() == settings) {
+                return;
+            }
+            settings = placement.settings();
+            List<Webhook> wanted = Webhook.allIn(placement);
+            for (Delivery delivery : List.copyOf(deliveries.values())) {
+                if (!wanted.contains(delivery.webhook())) {
+                    deliveries.remove(delivery.webhook().name());
+                    delivery.end();
+                }
+            }
+            int index = ShardKinds.shards(placement).indexOf(placement.shard(extension.shard.id()));
+            for (Webhook webhook : wanted) {
+                deliveries.computeIfAbsent(
+                        webhook.name(),
+                        name -> new Delivery(
+                                webhook,
+                                extension.positions.getOrDefault(
+                                        name,
+                                        DeliveryPosition.at(webhook.starts().get(index))),
+                                extension,
+                                leader));
+            }
+        }
+
+        @Override
+        public Reply answer(Decoder query) {
+            return switch (EventQuery.read(query)) {
+                case EventQuery.From(long position, int limit) -> {
+                    EventPage page = EventPage.scan(extension.archive, position, limit);
+                    yield page == null ? Verdict.BAD_CURSOR : Reply.of(page);
+                }
+                case EventQuery.End() -> Reply.of(out -> out.number(extension.archive.end()));
+                case EventQuery.Deliveries() ->
+                    Reply.of(out -> out.list(
+                            deliveries.values(),
+                            (delivery, to) -> delivery.status().write(to)));
+            };
+        }
+
+        @Override
+        public void end() {
+            deliveries.values().forEach(Delivery::end);
+        }
+    }
+}

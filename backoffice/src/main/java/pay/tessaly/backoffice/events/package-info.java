@@ -1,0 +1,2 @@
+/** Events, and their delivery to webhooks. */
+package pay.tessaly.backoffice.events;

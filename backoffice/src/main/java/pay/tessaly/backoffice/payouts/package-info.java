@@ -1,0 +1,2 @@
+/** Drives payout runs. */
+package pay.tessaly.backoffice.payouts;

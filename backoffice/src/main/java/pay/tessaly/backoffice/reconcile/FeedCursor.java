@@ -1,0 +1,25 @@
+package pay.tessaly.backoffice.reconcile;
+
+/** Where one shard stands in one gateway's feed. */
+final class FeedCursor {
+    final int gateway;
+
+    /** The id of the feed's first operation, once it has one. */
+    String feed = "";
+
+    /** Each of the shard's rows up to here is matched, booked or waiting. */
+    long takenSeq;
+
+    /** Where the next fetch starts. It is behind {@link #takenSeq} while a new leader gets waiting rows back. */
+    long fetchedSeq;
+
+    /** The feed had no rows but those fetched at this time, by the reactor's steady clock. */
+    long completeMs = Matching.NEVER;
+
+    long dueMs = Long.MIN_VALUE;
+    String problem = "";
+
+    FeedCursor(int gateway) {
+        this.gateway = gateway;
+    }
+}

@@ -1,0 +1,305 @@
+package pay.tessaly.backoffice.reconcile;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Position;
+import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * Reads one gateway's feed for all shards. It is only a cache that reads ahead of whoever asks: each shard keeps its
+ * own position, so a slow shard holds up no other, and a new reader needs to know nothing.
+ */
+final class FeedReader {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+    private static final int PAGE_ROWS = 10_000;
+
+    /** About 1 MB each. */
+    private static final int MAX_PAGES = 160;
+
+    private static final long UNUSED_PAGE_MS = 15_000;
+
+    private static final int MAX_PAGES_AHEAD = 64;
+
+    /**
+     * Shards that are far apart, as after a failover, would otherwise ask for more pages than the gateway can answer in
+     * time or this cache can hold, and then ask for them again.
+     */
+    static final int MAX_PAGES_IN_FLIGHT = 12;
+
+    private static final int MAX_SLICE_BYTES = 512 << 10;
+
+    private static final long POLL_MS = 1000;
+    private static final long MAX_PAUSE_MS = 8000;
+    private static final long IDENTIFY_MS = 5000;
+
+    /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
+    private record Chunk(long lastSeq, Map<Integer, byte[]> byShard, Sums net) {}
+
+    /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
+    private static final class Page {
+        final long fullSeq;
+        final List<Chunk> chunks = new ArrayList<>();
+        long lastSeq;
+        long dueMs = Long.MIN_VALUE;
+        long askedMs;
+        long usedMs;
+        boolean read;
+
+        Page(long number) {
+            lastSeq = number * PAGE_ROWS;
+            fullSeq = lastSeq + PAGE_ROWS;
+        }
+    }
+
+    private final Reactor reactor;
+    private final Settlements settlements;
+    private final Executor sorter;
+    private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
+    private final TreeSet<Long> wantedPages = new TreeSet<>();
+
+    private @Nullable String feed;
+    private long identifiedMs;
+    private long identifyDueMs = Long.MIN_VALUE;
+    private int pagesAhead = 1;
+    private int pagesInFlight;
+    private int failures;
+    private String problem = "";
+
+    FeedReader(Reactor reactor, Settlements settlements, Executor sorter) {
+        this.sorter = sorter;
+        this.reactor = reactor;
+        this.settlements = settlements;
+    }
+
+    /** Gives what it has at once, and starts to read what the shard will ask for next. */
+    FeedSlice slice(int shard, long afterSeq) {
+        long nowMs = reactor.loop().nowMs();
+        identify(nowMs);
+        if (feed == null || feed.isEmpty()) {
+            return new FeedSlice(
+                    "", afterSeq, new byte[0], feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
+        }
+        Encoder rows = new Encoder();
+        Page page = visit(afterSeq, nowMs, () -> rows.size() < MAX_SLICE_BYTES, chunk -> {
+            byte[] own = chunk.byShard.get(shard);
+            if (own != null) {
+                rows.raw(own, 0, own.length);
+            }
+        });
+        boolean atEnd = page.read && page.lastSeq < page.fullSeq;
+        return new FeedSlice(
+                feed,
+                Math.max(afterSeq, page.lastSeq),
+                rows.toBytes(),
+                atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END,
+                problem);
+    }
+
+    /**
+     * Carries a position on over the rows that it has, and starts to read further. Every reader's pages end at the same
+     * rows and its chunks don't, so only a position at a page's end can be carried on again.
+     *
+     * @param atPageEnd gets each such position that is passed
+     */
+    Position tally(Position from, Consumer<Position> atPageEnd) {
+        long nowMs = reactor.loop().nowMs();
+        identify(nowMs);
+        if (feed == null || feed.isEmpty()) {
+            return from;
+        }
+        Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
+        visit(reached[0].seq(), nowMs, () -> true, chunk -> {
+            reached[0] = reached[0].plus(chunk.lastSeq, chunk.net);
+            if (chunk.lastSeq % PAGE_ROWS == 0) {
+                atPageEnd.accept(reached[0]);
+            }
+        });
+        return reached[0];
+    }
+
+    /** Shows the chunks that end after a row, page by page while more are wanted. Returns the last page. */
+    private Page visit(long afterSeq, long nowMs, BooleanSupplier wantsMore, Consumer<Chunk> visitor) {
+        long seq = afterSeq;
+        Page page;
+        do {
+            page = page(seq / PAGE_ROWS);
+            for (Chunk chunk : page.chunks) {
+                if (chunk.lastSeq > seq) {
+                    visitor.accept(chunk);
+                }
+            }
+            seq = Math.max(seq, page.lastSeq);
+        } while (seq == page.fullSeq && wantsMore.getAsBoolean());
+        for (int ahead = 0; ahead < pagesAhead; ahead++) {
+            wantedPages.add(seq / PAGE_ROWS + ahead);
+        }
+        while (pagesInFlight < MAX_PAGES_IN_FLIGHT && !wantedPages.isEmpty()) {
+            fill(page(wantedPages.removeFirst()), nowMs);
+        }
+        return page;
+    }
+
+    /** A gateway that starts its feed anew, as the simulator does, counts from 1 again. Its first row tells. */
+    private void identify(long nowMs) {
+        if (nowMs < identifyDueMs) {
+            return;
+        }
+        identifyDueMs = Long.MAX_VALUE;
+        Consumer<String> failed = why -> identifyDueMs = onFailure(why);
+        settlements.read(
+                0,
+                1,
+                rows -> parse(failed, () -> {
+                    String first = rows.hasNext() ? rows.next().movement().id() : "";
+                    if (!first.equals(feed)) {
+                        pages.clear();
+                        wantedPages.clear();
+                    }
+                    feed = first;
+                    identifiedMs = nowMs;
+                    identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
+                    if (first.isEmpty()) {
+                        onSuccess();
+                    }
+                }),
+                failed);
+    }
+
+    private Page page(long number) {
+        Page page = pages.getAndMoveToLast(number);
+        if (page == null) {
+            page = new Page(number);
+            pages.put(number, page);
+        }
+        page.usedMs = reactor.loop().nowMs();
+        while (pages.size() > MAX_PAGES || pages.get(pages.firstLongKey()).usedMs < page.usedMs - UNUSED_PAGE_MS) {
+            pages.removeFirst();
+        }
+        return page;
+    }
+
+    private void fill(Page page, long nowMs) {
+        if (page.lastSeq < page.fullSeq && nowMs >= page.dueMs) {
+            page.dueMs = Long.MAX_VALUE;
+            pagesInFlight++;
+            settlements.read(
+                    page.lastSeq,
+                    (int) (page.fullSeq - page.lastSeq),
+                    rows -> sortOffReactor(page, nowMs, rows),
+                    why -> fail(page, why));
+        }
+    }
+
+    /** One reactor would otherwise parse the whole cluster's feed, and hold up every checkout that passes through it. */
+    private void sortOffReactor(Page page, long askedMs, Iterator<Settlements.Row> rows) {
+        Placement placement = reactor.view().placement();
+        long afterSeq = page.lastSeq;
+        sorter.execute(() -> parse(why -> reactor.loop().execute(() -> fail(page, why)), () -> {
+            Chunk chunk = sort(rows, afterSeq, page.fullSeq, placement);
+            reactor.loop().execute(() -> add(chunk, page, askedMs));
+        }));
+    }
+
+    private static Chunk sort(Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, Placement placement) {
+        References references = new References(placement.clusterName());
+        Map<Integer, Encoder> byShard = new HashMap<>();
+        Encoder scratch = new Encoder();
+        Sums net = new Sums();
+        long lastSeq = afterSeq;
+        while (lastSeq < upToSeq && rows.hasNext()) {
+            Settlements.Row row = rows.next();
+            Movement movement = row.movement();
+            if (!placement.featureLevel().atLeast(movement.type().since())) {
+                throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
+                        + movement.type().since().release());
+            }
+            if (!movement.type().isUnknown()) {
+                net.add(movement.currency(), movement.net());
+            }
+            OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+            Shard shard = ref == null
+                    ? placement.owner(ShardKinds.CHECKOUT, movement.id())
+                    : placement.owner(ShardKinds.of(ref), ref.owner());
+            WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+            lastSeq = row.seq();
+        }
+        return new Chunk(
+                lastSeq,
+                byShard.entrySet().stream()
+                        .collect(
+                                toMap(Map.Entry::getKey, each -> each.getValue().toBytes())),
+                net);
+    }
+
+    /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
+    private void add(Chunk chunk, Page page, long askedMs) {
+        pagesInFlight--;
+        if (chunk.lastSeq == page.fullSeq) {
+            pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
+        } else if (chunk.lastSeq % PAGE_ROWS == 0) {
+            pagesAhead = Math.max(1, pagesAhead - 1);
+        }
+        if (chunk.lastSeq > page.lastSeq) {
+            page.chunks.add(chunk);
+        }
+        page.lastSeq = chunk.lastSeq;
+        page.read = true;
+        page.askedMs = askedMs;
+        page.dueMs = askedMs + POLL_MS;
+        onSuccess();
+    }
+
+    private void fail(Page page, String why) {
+        pagesInFlight--;
+        page.dueMs = onFailure(why);
+    }
+
+    private static void parse(Consumer<String> failed, Runnable parsing) {
+        try {
+            parsing.run();
+        } catch (MalformedException wrong) {
+            failed.accept(requireNonNull(wrong.getMessage()));
+        }
+    }
+
+    private void onSuccess() {
+        failures = 0;
+        problem = "";
+    }
+
+    /** Returns when to try again. */
+    private long onFailure(String why) {
+        long pauseMs = POLL_MS << Math.min(failures++, Byte.SIZE);
+        if (pauseMs == MAX_PAUSE_MS) {
+            LOG.warn("the gateway's settlement feed can't be read, so reconciliation waits: {}", why);
+        }
+        problem = why;
+        return reactor.loop().nowMs() + Math.min(pauseMs, MAX_PAUSE_MS);
+    }
+}

@@ -1,0 +1,68 @@
+package pay.tessaly.backoffice.reconcile;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * Reconciliation on one replica of a shard.
+ *
+ * @param feeds one for each gateway
+ * @param sorter parses their pages, off the reactor
+ */
+public record ReconcileExtension(
+        Reactor reactor,
+        Shard shard,
+        Archive archive,
+        Reconciliation state,
+        List<Settlements> feeds,
+        Executor sorter,
+        Meters meters)
+        implements StateMachineExtension {
+    public static Encodable addressed(ReconcileCommand command) {
+        return StateMachineExtension.addressed(RECONCILIATION, command);
+    }
+
+    @Override
+    public void check(Decoder command) {
+        ReconcileCommand.read(command);
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs) {
+        return state.apply(ReconcileCommand.read(command), nowMs);
+    }
+
+    @Override
+    public void upgrade(FeatureLevel level) {
+        state.upgrade(level);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        state.write(out);
+    }
+
+    @Override
+    public void load(Decoder image) {
+        state.load(image);
+    }
+
+    @Override
+    public Duty lead(Leader leader) {
+        return new Reconciler(this, leader);
+    }
+}

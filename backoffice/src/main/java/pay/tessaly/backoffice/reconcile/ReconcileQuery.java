@@ -1,0 +1,55 @@
+package pay.tessaly.backoffice.reconcile;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.extension.StateMachineExtension;
+
+/** What can be read from a shard's reconciliation. */
+public sealed interface ReconcileQuery extends Encodable {
+    /** For the shard that reads this gateway's feed. */
+    record Rows(int gateway, int shard, long afterSeq) implements ReconcileQuery {}
+
+    record Status() implements ReconcileQuery {}
+
+    /** Gives the positions of the gateways whose feeds the shard reads, each behind its number. */
+    record Positions() implements ReconcileQuery {}
+
+    record ListBreaks(int afterNumber, boolean onlyOpen, int limit) implements ReconcileQuery {}
+
+    /** Gives the break, and whether its entries are still on their way to the ledger. */
+    record FindBreak(int number) implements ReconcileQuery {}
+
+    record ListLateFacts(int afterNumber, int limit) implements ReconcileQuery {}
+
+    @Override
+    default void write(Encoder out) {
+        out.number(StateMachineExtension.RECONCILIATION);
+        switch (this) {
+            case Rows(int gateway, int shard, long afterSeq) ->
+                out.number(0).number(gateway).number(shard).number(afterSeq);
+            case Status() -> out.number(1);
+            case Positions() -> out.number(10);
+            case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
+                out.number(2).number(afterNumber).flag(onlyOpen).number(limit);
+            case FindBreak(int number) -> out.number(3).number(number);
+            case ListLateFacts(int afterNumber, int limit) ->
+                out.number(4).number(afterNumber).number(limit);
+        }
+    }
+
+    /** Reads what follows the extension's tag. */
+    static ReconcileQuery read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Rows(in.count(), in.count(), in.number());
+            case 1 -> new Status();
+            case 10 -> new Positions();
+            case 2 -> new ListBreaks(in.count(), in.flag(), in.count());
+            case 3 -> new FindBreak(in.count());
+            case 4 -> new ListLateFacts(in.count(), in.count());
+            default -> throw MalformedException.unknown("reconciliation query", tag);
+        };
+    }
+}

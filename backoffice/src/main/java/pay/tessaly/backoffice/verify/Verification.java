@@ -1,0 +1,187 @@
+package pay.tessaly.backoffice.verify;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import pay.tessaly.base.Archive;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.RemoteReplica;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.Records;
+import pay.tessaly.cluster.store.Snapshot;
+import pay.tessaly.engine.query.Head;
+import pay.tessaly.money.journal.JournalCheck;
+
+/**
+ * Checks one shard's replicas in turn, each against a snapshot of itself. Under load the snapshots are of different
+ * moments, so each replica's head is noted at every snapshot's number of entries, and those are compared.
+ */
+final class Verification {
+    /** Records or accounts between pauses: about a millisecond of the reactor. */
+    private static final int STEP_ITEMS = 1000;
+
+    private static final long PAUSE_MS = 1;
+    private static final long WAIT_MS = 20;
+
+    /** The recomputed accounts take one part in this many of the heap. */
+    private static final int HEAP_SHARE = 10;
+
+    private record Subject(RemoteReplica replica, String name, Snapshot snapshot) {}
+
+    private record Witness(String name, String hash) {}
+
+    private final Reactor reactor;
+    private final Shard shard;
+    private final Head earlier;
+    private final Semaphore turn;
+    private final ArrayDeque<Subject> unchecked = new ArrayDeque<>();
+    private final Set<Long> headsWanted = new HashSet<>();
+    private final Map<Long, Witness> heads = new HashMap<>();
+    private final List<String> faults = new ArrayList<>();
+    private Head head = Head.NONE;
+    private long entriesRead;
+    private int replicasChecked;
+    private int accounts;
+    private boolean hasTurn;
+    private boolean over;
+
+    Verification(Reactor reactor, int shard, Head earlier, Semaphore turn) {
+        this.turn = turn;
+        this.reactor = reactor;
+        this.shard = reactor.view().placement().shard(shard);
+        this.earlier = earlier;
+        if (!earlier.equals(Head.NONE)) {
+            headsWanted.add(earlier.entries());
+            heads.put(earlier.entries(), new Witness("the earlier head", earlier.hash()));
+        }
+    }
+
+    void start() {
+        if (over) {
+            return;
+        }
+        hasTurn = turn.tryAcquire();
+        if (hasTurn) {
+            takeSnapshot(0);
+        } else {
+            reactor.loop().schedule(WAIT_MS, this::start);
+        }
+    }
+
+    private void takeSnapshot(int replicaId) {
+        if (replicaId == Shard.REPLICAS) {
+            checkNext();
+            return;
+        }
+        String name = "the replica on " + shard.assignments().get(replicaId).node();
+        RemoteReplica replica = new RemoteReplica(
+                reactor.router(), shard.id(), reactor.view().placement().address(shard.id(), replicaId));
+        replica.snapshot(snapshot -> {
+            if (snapshot == null) {
+                faults.add(name + " doesn't answer");
+            } else {
+                unchecked.add(new Subject(replica, name, snapshot));
+                headsWanted.add(JournalCheck.entriesIn(snapshot.image()));
+            }
+            later(() -> takeSnapshot(replicaId + 1));
+        });
+    }
+
+    private void checkNext() {
+        Subject subject = unchecked.poll();
+        if (subject != null) {
+            long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
+            fetch(subject, new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes), Records.START);
+            return;
+        }
+        if (head.entries() < earlier.entries()) {
+            faults.add("the earlier head covers " + earlier.entries() + " entries, but no replica has so many");
+        }
+        stop();
+    }
+
+    private void fetch(Subject subject, JournalCheck check, long from) {
+        if (from >= subject.snapshot.historyEnd()) {
+            compare(subject, check);
+            return;
+        }
+        subject.replica.history(from, bytes -> {
+            if (bytes == null || bytes.length == 0) {
+                faults.add(subject.name + " stopped answering at byte " + from);
+                later(this::checkNext);
+            } else {
+                later(() -> read(subject, check, new Records(bytes, from)));
+            }
+        });
+    }
+
+    private void read(Subject subject, JournalCheck check, Records records) {
+        long before = check.entries();
+        int left = STEP_ITEMS;
+        for (; left > 0 && records.position() < subject.snapshot.historyEnd(); left--) {
+            Archive.Item item = records.next();
+            if (item == null) {
+                break;
+            }
+            check.add(item);
+        }
+        entriesRead += check.entries() - before;
+        if (left == 0) {
+            later(() -> read(subject, check, records));
+        } else {
+            fetch(subject, check, records.position());
+        }
+    }
+
+    private void compare(Subject subject, JournalCheck check) {
+        if (!check.compareState(STEP_ITEMS)) {
+            later(() -> compare(subject, check));
+            return;
+        }
+        if (check.startNextPass()) {
+            later(() -> fetch(subject, check, Records.START));
+            return;
+        }
+        check.faults().forEach(fault -> faults.add(subject.name + ": " + fault));
+        check.heads().forEach((entries, hash) -> {
+            Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.name, hash));
+            if (!first.hash.equals(hash)) {
+                faults.add(subject.name + " differs from " + first.name + " in the first " + entries + " entries");
+            }
+            if (entries >= head.entries()) {
+                head = new Head(entries, hash);
+            }
+        });
+        accounts = Math.max(accounts, check.accounts());
+        replicasChecked++;
+        later(this::checkNext);
+    }
+
+    private void later(Runnable step) {
+        if (!over) {
+            reactor.loop().schedule(PAUSE_MS, step);
+        }
+    }
+
+    Findings findings() {
+        return new Findings(over, entriesRead, replicasChecked, accounts, head, faults);
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void stop() {
+        over = true;
+        unchecked.clear();
+        if (hasTurn) {
+            hasTurn = false;
+            turn.release();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Checks a ledger shard's replicas against each other and their own journals. */
+package pay.tessaly.backoffice.verify;

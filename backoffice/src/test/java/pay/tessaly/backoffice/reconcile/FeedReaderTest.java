@@ -1,0 +1,113 @@
+package pay.tessaly.backoffice.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.MessageBatcher;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.reconcile.Movement;
+
+class FeedReaderTest {
+    private static final int SHARDS = 40;
+
+    private static final long ROWS_PER_MS = 90;
+    private static final long LATENCY_MS = 550;
+
+    private record Reply(long dueMs, Runnable send) {}
+
+    private final SteppedLoop loop = new SteppedLoop();
+
+    private final ArrayDeque<Consumer<String>> unanswered = new ArrayDeque<>();
+
+    private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+
+    private static Iterator<Settlements.Row> row(long seq) {
+        return List.of(new Settlements.Row(seq, new Movement("op", Movement.Type.CAPTURE, "USD", 1, ""), ""))
+                .iterator();
+    }
+
+    private FeedReader readerOf(Settlements pages) {
+        View view = new View();
+        view.adopt(new Placement(
+                1, 1, true, List.of(), List.of(new Shard(0, ShardKinds.CHECKOUT, 0, List.of(), 0, null)), Map.of()));
+        MessageBatcher messageBatcher = new MessageBatcher(loop, view, (_, _) -> {});
+        Settlements feed = (afterSeq, limit, then, failed) -> {
+            if (afterSeq == 0 && limit == 1) {
+                then.accept(row(1));
+            } else {
+                pages.read(afterSeq, limit, then, failed);
+            }
+        };
+        return new FeedReader(
+                new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, view), view),
+                feed,
+                Runnable::run);
+    }
+
+    /** The sale's feed. A page holds only its last row. */
+    private FeedReader readerOfBusyGateway() {
+        return readerOf((afterSeq, limit, then, _) -> replies.add(new Reply(loop.nowMs + LATENCY_MS, () -> {
+            long lastSeq = Math.min(afterSeq + limit, loop.nowMs * ROWS_PER_MS);
+            then.accept(lastSeq > afterSeq ? row(lastSeq) : Collections.emptyIterator());
+        })));
+    }
+
+    private static void askFromFarApart(FeedReader reader) {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            reader.slice(shard, shard * 1_000_000L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 15", "2, 25", "15, 15", "10, 40"})
+    void shardsCatchUpWithABusyFeedFromWhereverAFailoverLeftThem(int leastBehindS, int mostBehindS) {
+        loop.nowMs = 100_000;
+        FeedReader reader = readerOfBusyGateway();
+        long[] seqs = new long[SHARDS];
+        Arrays.setAll(
+                seqs, shard -> (loop.nowMs - 1000L * (shard % 3 == 2 ? mostBehindS : leastBehindS)) * ROWS_PER_MS);
+        long[] dueMs = new long[SHARDS];
+        for (; loop.nowMs < 190_000; loop.nowMs += 10) {
+            while (!replies.isEmpty() && replies.element().dueMs <= loop.nowMs) {
+                replies.remove().send.run();
+            }
+            for (int shard = 0; shard < SHARDS; shard++) {
+                if (loop.nowMs >= dueMs[shard]) {
+                    FeedSlice slice = reader.slice(shard, seqs[shard]);
+                    seqs[shard] = slice.lastSeq();
+                    dueMs[shard] = loop.nowMs + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? 100 : 500);
+                }
+            }
+        }
+        assertThat(loop.nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
+                .as("ms behind")
+                .isLessThan(3000);
+    }
+
+    @Test
+    void shardsThatAreFarApartShareAFewCalls() {
+        FeedReader reader = readerOf((_, _, _, failed) -> unanswered.add(failed));
+        askFromFarApart(reader);
+        assertThat(unanswered).hasSize(FeedReader.MAX_PAGES_IN_FLIGHT);
+
+        unanswered.remove().accept("no answer");
+        askFromFarApart(reader);
+        assertThat(unanswered).hasSize(FeedReader.MAX_PAGES_IN_FLIGHT);
+    }
+}

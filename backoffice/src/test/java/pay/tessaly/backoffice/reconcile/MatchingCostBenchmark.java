@@ -1,0 +1,138 @@
+package pay.tessaly.backoffice.reconcile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.reconcile.CheckoutBooks;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Effect;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * One thread's CPU for each row, in the reader and in a shard's leader. It leaves out the network, the history file
+ * and the garbage collector's threads. Run it with {@code mvn test -pl server -am -Dtest=MatchingCostBenchmark}.
+ */
+class MatchingCostBenchmark {
+    private static final int SECONDS = 60;
+    private static final int WARM_SECONDS = 25;
+    private static final int CHECKOUTS_PER_S = 2500;
+    private static final int LEGS = 4;
+    private static final References REFERENCES = new References("jgzoigr4my");
+
+    private final Archive archive = new ListArchive();
+    private final Orchestrator shard = new Orchestrator(archive, 1);
+    private final ArrayDeque<GatewayCall> calls = new ArrayDeque<>();
+    private long seq;
+
+    @Test
+    void measure() {
+        Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+        Matching matching = new Matching(archive, state, REFERENCES, 1, _ -> {}, 0);
+        long readerNs = 0;
+        long leaderNs = 0;
+        for (int second = 0; second < SECONDS; second++) {
+            long nowMs = second * 1000L;
+            long afterSeq = seq;
+            byte[] page = sell(second);
+            long startNs = cpuNs();
+            byte[] rows = sort(page, afterSeq);
+            long sortedNs = cpuNs();
+            matching.take(matching.cursors().getFirst(), new FeedSlice("feed", seq, rows, 0, ""), nowMs, nowMs);
+            if (second % 5 == 0) {
+                state.apply(matching.advance(nowMs), nowMs);
+            }
+            for (boolean more = true; more; ) {
+                more = matching.work(nowMs);
+            }
+            if (second >= WARM_SECONDS) {
+                readerNs += sortedNs - startNs;
+                leaderNs += cpuNs() - sortedNs;
+            }
+        }
+        state.apply(matching.advance(0), 0);
+        assertThat(state.matched()).isEqualTo(seq);
+        long timed = (long) (SECONDS - WARM_SECONDS) * CHECKOUTS_PER_S * LEGS;
+        System.out.printf("ns a row: reader %d, leader %d%n", readerNs / timed, leaderNs / timed);
+    }
+
+    private static long cpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static byte[] sort(byte[] page, long afterSeq) {
+        Encoder rows = new Encoder();
+        Encoder scratch = new Encoder();
+        new HttpSettlements((_, _, then) -> then.accept(new Response(200, Headers.NONE, page)), "key")
+                .read(
+                        afterSeq,
+                        Integer.MAX_VALUE,
+                        read -> read.forEachRemaining(row -> {
+                            if (HashRange.of(
+                                            requireNonNull(REFERENCES.parse(row.reference()))
+                                                    .owner(),
+                                            1)
+                                    == 0) {
+                                WaitingRows.pack(row, rows, scratch);
+                            }
+                        }),
+                        _ -> {});
+        return rows.toBytes();
+    }
+
+    /** Completes a second's checkouts, and returns their page of the feed. */
+    private byte[] sell(int second) {
+        for (int i = 0; i < CHECKOUTS_PER_S; i++) {
+            List<Order.Leg> legs = IntStream.range(i, i + LEGS)
+                    .mapToObj(seller -> new Order.Leg("s-10" + seller, new Split(2599, 260, 193)))
+                    .toList();
+            apply(new CheckoutCommand.Submit(
+                    "order-" + second + '-' + i, new Order("u-1093", "USD", "tok_4f2a", 900, false, legs)));
+        }
+        StringBuilder csv = new StringBuilder("seq,id,type,reference,parent,currency,amount,created_at\n");
+        while (!calls.isEmpty()) {
+            GatewayCall call = calls.remove();
+            boolean capture = call.ref().kind() == OperationRef.Kind.CAPTURE;
+            String id = "op_%016d".formatted(capture ? ++seq : 0);
+            apply(Command.settle(new Outcome(call.ref(), Outcome.Result.SUCCEEDED, id)));
+            if (capture) {
+                csv.append("%d,%s,capture,%s,%s,USD,2599,2027-01-05T15:55:13.132Z\n"
+                        .formatted(seq, id, REFERENCES.reference(call.ref()), call.subject()));
+            }
+        }
+        apply(new CheckoutCommand.Posted(0, seq));
+        return csv.toString().getBytes(UTF_8);
+    }
+
+    private void apply(Encodable command) {
+        Effects effects = new Effects();
+        shard.apply(new Decoder(command.toBytes()), 0, effects);
+        effects.drain(effect -> {
+            if (effect instanceof Effect.CallOpened(GatewayCall call)) {
+                calls.add(call);
+            }
+        });
+    }
+}

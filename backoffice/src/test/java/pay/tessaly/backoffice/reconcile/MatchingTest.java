@@ -1,0 +1,187 @@
+package pay.tessaly.backoffice.reconcile;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.PayoutBooks;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/** A ledger shard's payouts against two gateways' feeds, on a clock that the test moves. */
+class MatchingTest {
+    private static final References REFERENCES = new References("test");
+
+    private final Archive archive = new ListArchive();
+    private final Ledger ledger = new Ledger(archive);
+    private final List<List<Settlements.Row>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
+    private final boolean[] down = new boolean[2];
+    private Reconciliation state = new Reconciliation(1, archive, new PayoutBooks(ledger));
+    private long nowMs = 1_000_000;
+    private Matching matching = lead();
+
+    @BeforeEach
+    void fund() {
+        ledger.journal()
+                .post(new Entry(EntryKind.SALE, "s", "USD", Split.whole(Split.MAX_AMOUNT), "c", "", "op"), nowMs);
+    }
+
+    @Test
+    void nothingIsMissingWhileAnyFeedCannotBeRead() {
+        down[1] = true;
+        start("p");
+        finish("p");
+        list(1, "p");
+
+        pass(600);
+        assertThat(breaks()).isEmpty();
+
+        down[1] = false;
+        pass(30);
+        assertThat(breaks()).isEmpty();
+        assertThat(state.matched()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 100})
+    void aRowWaitsForItsSagaThroughChangesOfLeader(int secondsEach) {
+        for (int gateway = 0; gateway < 2; gateway++) {
+            start("p" + gateway);
+            list(gateway, "p" + gateway);
+        }
+        for (int change = 0; change < 3; change++) {
+            pass(secondsEach);
+            failOver();
+        }
+        finish("p0");
+        finish("p1");
+        pass(30);
+
+        assertThat(breaks()).isEmpty();
+        assertThat(state.matched()).isEqualTo(2);
+        assertThat(matching.waiting()).isZero();
+    }
+
+    @Test
+    void aRowThatComesTooLateResolvesItsBreakAndUndoesAWriteOff() {
+        start("p");
+        finish("p");
+        pass(30);
+        assertThat(breaks()).containsExactly("MISSING_AT_GATEWAY OPEN");
+        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.WRITE_OFF, "n"), nowMs);
+        assertThat(balance(Account.WRITE_OFFS)).isEqualTo(5);
+
+        list(0, "p");
+        pass(30);
+
+        assertThat(breaks()).containsExactly("MISSING_AT_GATEWAY MATCHED");
+        assertThat(List.of(balance(Account.WRITE_OFFS), balance(Account.SUSPENSE)))
+                .containsOnly(0L);
+        assertThat(balance(Account.CLEARING)).isEqualTo(5 - Split.MAX_AMOUNT);
+        assertThat(state.inLedger().of("USD"))
+                .isEqualTo(state.atGateway().of("USD"))
+                .isEqualTo(-5);
+    }
+
+    @Test
+    void moreBreaksThanMayWaitAreAllFoundAndTheRestStillMatch() {
+        for (int i = 0; i < 25_000; i++) {
+            start("p" + i);
+            finish("p" + i);
+            list(0, i % 10 == 0 ? "p" + i : "unknown" + i);
+        }
+
+        pass(60);
+        failOver();
+        pass(60);
+
+        assertThat(state.matched()).isEqualTo(2500);
+        assertThat(state.breaks().openCount()).isEqualTo(45_000);
+        assertThat(balance(Account.CLEARING)).isEqualTo(25_000 * 5 - Split.MAX_AMOUNT);
+    }
+
+    private void start(String id) {
+        ledger.apply(new Decoder(new LedgerCommand.PayOut("s", id, "USD", 5).toBytes()), nowMs, Effects.NONE);
+    }
+
+    private void finish(String id) {
+        Outcome paid = new Outcome(ref(id), Outcome.Result.SUCCEEDED, "op_" + id);
+        ledger.apply(new Decoder(Command.settle(paid).toBytes()), nowMs, Effects.NONE);
+    }
+
+    private void list(int gateway, String id) {
+        List<Settlements.Row> feed = feeds.get(gateway);
+        feed.add(new Settlements.Row(
+                feed.size() + 1,
+                new Movement("op_" + id, Movement.Type.PAYOUT, "USD", 5, ""),
+                REFERENCES.reference(ref(id))));
+    }
+
+    private static OperationRef ref(String id) {
+        return new OperationRef(OperationRef.Kind.PAYOUT, "s", id, 1);
+    }
+
+    private Matching lead() {
+        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), nowMs);
+    }
+
+    private void failOver() {
+        byte[] image = state.toBytes();
+        state = new Reconciliation(1, archive, new PayoutBooks(ledger));
+        state.load(new Decoder(image));
+        matching = lead();
+    }
+
+    private void pass(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowMs += 1000;
+            for (FeedCursor cursor : matching.cursors()) {
+                List<Settlements.Row> feed = feeds.get(cursor.gateway);
+                if (!down[cursor.gateway]) {
+                    Encoder rows = new Encoder();
+                    feed.stream().skip(cursor.fetchedSeq).forEach(row -> WaitingRows.pack(row, rows, new Encoder()));
+                    matching.take(cursor, new FeedSlice("feed", feed.size(), rows.toBytes(), 0, ""), nowMs, nowMs);
+                }
+            }
+            for (boolean more = true; more; ) {
+                more = matching.work(nowMs);
+            }
+            state.apply(
+                    ReconcileCommand.read(new Decoder(matching.advance(nowMs).toBytes())), nowMs);
+        }
+    }
+
+    private List<String> breaks() {
+        return state.breaks().list(0, false, 10).stream()
+                .map(each -> each.difference().cause() + " " + each.resolution())
+                .toList();
+    }
+
+    private long balance(Account account) {
+        return requireNonNull(ledger.journal().shardTotals().get("USD"))
+                .balance(account)
+                .longValueExact();
+    }
+}

@@ -1,0 +1,2 @@
+/** How one node is set up. */
+package pay.tessaly.cluster.config;

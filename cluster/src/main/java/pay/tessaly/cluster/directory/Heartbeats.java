@@ -1,0 +1,79 @@
+package pay.tessaly.cluster.directory;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/** Sends one node's heartbeats, and learns from the answers which replica leads each shard. */
+final class Heartbeats {
+    private static final long MIN_PERIOD_MS = 500;
+
+    /** Nodes of a large cluster beat more slowly, so that the directory never hears more than this. */
+    private static final long MAX_BEATS_PER_S = 500;
+
+    private final Reactor reactor;
+    private final Member self;
+    private final FeatureLevel newestLevel;
+    private final BooleanSupplier leaving;
+    private final LeaseRenewal renewal;
+    private long leadersDigest;
+    private boolean waiting;
+    private boolean answered;
+
+    Heartbeats(Reactor reactor, Member self, FeatureLevel newestLevel, BooleanSupplier leaving, LeaseRenewal renewal) {
+        this.reactor = reactor;
+        this.self = self;
+        this.newestLevel = newestLevel;
+        this.leaving = leaving;
+        this.renewal = renewal;
+    }
+
+    static long periodMs(Placement placement) {
+        return Math.max(MIN_PERIOD_MS, placement.members().size() * 1000L / MAX_BEATS_PER_S);
+    }
+
+    /** Whether the last heartbeat got through. */
+    boolean isAnswered() {
+        return answered;
+    }
+
+    /** Goes on for good. The node must have a placement. */
+    void start() {
+        if (!waiting) {
+            waiting = true;
+            var heartbeat = new DirectoryQuery.Heartbeat(
+                    self,
+                    leaving.getAsBoolean(),
+                    leadersDigest,
+                    List.copyOf(reactor.view().replicas().values()),
+                    new Build(newestLevel, reactor.view().placement().level().required()),
+                    reactor.view().health().report());
+            long askedMs = reactor.loop().nowMs();
+            reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
+        }
+        reactor.loop().schedule(periodMs(reactor.view().placement()), this::start);
+    }
+
+    private void onAnswer(Answer answer, long askedMs) {
+        waiting = false;
+        answered = answer instanceof Answer.Ok;
+        if (answer instanceof Answer.Ok ok) {
+            Decoder body = ok.body();
+            switch (HeartbeatAnswer.read(body)) {
+                case HeartbeatAnswer.NoNews() -> {}
+                case HeartbeatAnswer.Leading(long digest, List<Integer> replicaIds) -> {
+                    leadersDigest = digest;
+                    reactor.view().report(replicaIds);
+                }
+                case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
+            }
+            renewal.onDirectory(body.remaining() == 0 ? 0 : body.number(), askedMs);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package pay.tessaly.cluster.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+
+/** MicroRaft's messages and their binary form. A snapshot travels as its position only; the state goes apart from it. */
+final class RaftCodec {
+    static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+    static final RaftGroupMembersView MEMBERS = MODELS.createRaftGroupMembersViewBuilder()
+            .setLogIndex(0)
+            .setMembers(ReplicaId.ALL)
+            .setVotingMembers(ReplicaId.ALL)
+            .build();
+
+    /** Messages are addressed by shard already, so the library's own group id carries nothing. */
+    static final String GROUP = "shard";
+
+    private static final int APPEND = 0;
+    private static final int APPENDED = 1;
+    private static final int NOT_APPENDED = 2;
+    private static final int SNAPSHOT = 3;
+    private static final int PRE_VOTE = 4;
+    private static final int PRE_VOTED = 5;
+    private static final int VOTE = 6;
+    private static final int VOTED = 7;
+    private static final int TAKE_OVER = 8;
+
+    private RaftCodec() {}
+
+    static void write(RaftMessage message, Encoder out) {
+        out.number(message.getTerm());
+        switch (message) {
+            case AppendEntriesRequest m ->
+                out.number(APPEND)
+                        .number(m.getPreviousLogTerm())
+                        .number(m.getPreviousLogIndex())
+                        .number(m.getCommitIndex())
+                        .number(m.getQuerySequenceNumber())
+                        .number(m.getFlowControlSequenceNumber())
+                        .list(m.getLogEntries(), (entry, to) -> item(entry).write(to));
+            case AppendEntriesSuccessResponse m ->
+                out.number(APPENDED)
+                        .number(m.getLastLogIndex())
+                        .number(m.getQuerySequenceNumber())
+                        .number(m.getFlowControlSequenceNumber());
+            case AppendEntriesFailureResponse m ->
+                out.number(NOT_APPENDED)
+                        .number(m.getExpectedNextIndex())
+                        .number(m.getQuerySequenceNumber())
+                        .number(m.getFlowControlSequenceNumber());
+            case InstallSnapshotRequest m ->
+                out.number(SNAPSHOT)
+                        .number(m.getSnapshotTerm())
+                        .number(m.getSnapshotIndex())
+                        .number(m.getQuerySequenceNumber())
+                        .number(m.getFlowControlSequenceNumber());
+            case PreVoteRequest m ->
+                out.number(PRE_VOTE).number(m.getLastLogTerm()).number(m.getLastLogIndex());
+            case PreVoteResponse m -> out.number(PRE_VOTED).flag(m.isGranted());
+            case VoteRequest m ->
+                out.number(VOTE)
+                        .number(m.getLastLogTerm())
+                        .number(m.getLastLogIndex())
+                        .flag(m.isSticky());
+            case VoteResponse m -> out.number(VOTED).flag(m.isGranted());
+            case TriggerLeaderElectionRequest m ->
+                out.number(TAKE_OVER).number(m.getLastLogTerm()).number(m.getLastLogIndex());
+            default -> throw new IllegalArgumentException("never sent: " + message);
+        }
+    }
+
+    static RaftMessage read(RaftEndpoint from, Decoder in) {
+        int term = in.count();
+        int tag = in.count();
+        return switch (tag) {
+            case APPEND ->
+                MODELS.createAppendEntriesRequestBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(from)
+                        .setTerm(term)
+                        .setPreviousLogTerm(in.count())
+                        .setPreviousLogIndex(in.number())
+                        .setCommitIndex(in.number())
+                        .setQuerySequenceNumber(in.number())
+                        .setFlowControlSequenceNumber(in.number())
+                        .setLogEntries(in.list(each -> entry(LogItem.read(each))))
+                        .build();
+            case APPENDED -> appended(from, term, in.number(), in.number(), in.number());
+            case NOT_APPENDED -> notAppended(from, term, in.number(), in.number(), in.number());
+            case SNAPSHOT -> snapshot(from, term, LogPosition.read(in), in.number(), in.number());
+            case PRE_VOTE ->
+                MODELS.createPreVoteRequestBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(from)
+                        .setTerm(term)
+                        .setLastLogTerm(in.count())
+                        .setLastLogIndex(in.number())
+                        .build();
+            case PRE_VOTED ->
+                MODELS.createPreVoteResponseBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(from)
+                        .setTerm(term)
+                        .setGranted(in.flag())
+                        .build();
+            case VOTE -> vote(from, term, LogPosition.read(in), in.flag());
+            case VOTED ->
+                MODELS.createVoteResponseBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(from)
+                        .setTerm(term)
+                        .setGranted(in.flag())
+                        .build();
+            case TAKE_OVER ->
+                MODELS.createTriggerLeaderElectionRequestBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(from)
+                        .setTerm(term)
+                        .setLastLogTerm(in.count())
+                        .setLastLogIndex(in.number())
+                        .build();
+            default -> throw MalformedException.unknown("Raft message", tag);
+        };
+    }
+
+    static RaftMessage snapshot(RaftEndpoint from, int term, LogPosition at, long query, long flow) {
+        return MODELS.createInstallSnapshotRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setSnapshotTerm(at.term())
+                .setSnapshotIndex(at.index())
+                .setQuerySequenceNumber(query)
+                .setFlowControlSequenceNumber(flow)
+                .setSenderLeader(true)
+                .setTotalSnapshotChunkCount(1)
+                .setSnapshottedMembers(List.of(from))
+                .setGroupMembersView(MEMBERS)
+                .build();
+    }
+
+    /** The same request as a bare heartbeat. */
+    static RaftMessage withoutEntries(AppendEntriesRequest request) {
+        return MODELS.createAppendEntriesRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(request.getSender())
+                .setTerm(request.getTerm())
+                .setPreviousLogTerm(request.getPreviousLogTerm())
+                .setPreviousLogIndex(request.getPreviousLogIndex())
+                .setCommitIndex(request.getCommitIndex())
+                .setQuerySequenceNumber(request.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+                .setLogEntries(List.of())
+                .build();
+    }
+
+    /** An answer that tells a leader only that the follower is there: it matches no index, query or request. */
+    static RaftMessage signOfLife(RaftEndpoint from, int term) {
+        return notAppended(from, term, 0, -1, -1);
+    }
+
+    static RaftMessage appended(RaftEndpoint from, int term, long lastIndex, long query, long flow) {
+        return MODELS.createAppendEntriesSuccessResponseBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setLastLogIndex(lastIndex)
+                .setQuerySequenceNumber(query)
+                .setFlowControlSequenceNumber(flow)
+                .build();
+    }
+
+    static RaftMessage notAppended(RaftEndpoint from, int term, long nextIndex, long query, long flow) {
+        return MODELS.createAppendEntriesFailureResponseBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setExpectedNextIndex(nextIndex)
+                .setQuerySequenceNumber(query)
+                .setFlowControlSequenceNumber(flow)
+                .build();
+    }
+
+    static RaftMessage vote(RaftEndpoint from, int term, LogPosition last, boolean sticky) {
+        return MODELS.createVoteRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setLastLogTerm(last.term())
+                .setLastLogIndex(last.index())
+                .setSticky(sticky)
+                .build();
+    }
+
+    static LogItem item(LogEntry entry) {
+        return new LogItem(
+                new LogPosition(entry.getTerm(), entry.getIndex()),
+                ((KeptBatches.Payload) entry.getOperation()).bytes());
+    }
+
+    static LogEntry entry(LogItem item) {
+        return MODELS.createLogEntryBuilder()
+                .setTerm(item.position().term())
+                .setIndex(item.position().index())
+                .setOperation(new KeptBatches.Payload(item.batch()))
+                .build();
+    }
+}

@@ -1,0 +1,74 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.cluster.store.ShardLog;
+
+/** All that a replica had promised when it gave up its assignment for good: its term, the epochs it knew, and its log's end. */
+record HandoffState(
+        int replicaId,
+        int epoch,
+        int term,
+        List<Integer> epochs,
+        LogPosition applied,
+        List<LogItem> unapplied,
+        QuorumMark mark)
+        implements Encodable {
+    /** It has to fit in a packet. A replica that is further behind leaves none. */
+    private static final int MAX_BYTES = 4 << 20;
+
+    static @Nullable HandoffState of(int replicaId, int epoch, ShardLog log) {
+        List<LogItem> unapplied = log.unapplied();
+        List<Integer> epochs =
+                IntStream.range(0, Shard.REPLICAS).mapToObj(log::epoch).toList();
+        return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
+                ? null
+                : new HandoffState(replicaId, epoch, log.term(), epochs, log.applied(), unapplied, log.mark());
+    }
+
+    /** Returns false, and changes nothing, unless the log has applied at least as much as this one, and ends there. */
+    boolean bequeathTo(ShardLog log) {
+        LogPosition base = log.applied();
+        if (base.index() < applied.index() || !log.last().equals(base)) {
+            return false;
+        }
+        log.raiseTerm(term);
+        // If it lacks the heir's last entry, which is committed, then nothing after that place can ever commit.
+        if (base.equals(applied)
+                || unapplied.stream().anyMatch(item -> item.position().equals(base))) {
+            unapplied.stream()
+                    .filter(item -> item.position().index() > base.index())
+                    .forEach(log::append);
+        }
+        for (int each = 0; each < Shard.REPLICAS; each++) {
+            log.raiseEpoch(each, epochs.get(each));
+        }
+        return true;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(replicaId).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
+        applied.write(out);
+        mark.write(out.list(unapplied, LogItem::write));
+    }
+
+    static HandoffState read(Decoder in) {
+        return new HandoffState(
+                in.count(),
+                in.count(),
+                in.count(),
+                in.list(Decoder::count),
+                LogPosition.read(in),
+                in.list(LogItem::read),
+                QuorumMark.read(in));
+    }
+}

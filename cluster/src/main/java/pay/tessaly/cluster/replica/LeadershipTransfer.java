@@ -1,0 +1,92 @@
+package pay.tessaly.cluster.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/** Decides when a leader gives its shard to another replica, and to which. */
+final class LeadershipTransfer {
+    /** A returning node gets its shards back one by one within this time, so that it warms up under part of the load. */
+    private static final long HAND_BACK_SPREAD_MS = 6000;
+
+    private static final long HAND_BACK_MIN_MS = 1000;
+
+    /** A busy successor falls behind for a moment again and again, which must not put its turn off for ever. */
+    private static final long MAX_LAPSE_MS = 1000;
+
+    private final Reactor reactor;
+    private final Departure departure;
+    private final int shardId;
+    private final int replicaId;
+    private long handBackAtMs = Long.MIN_VALUE;
+    private long soonestHandBackMs = Long.MIN_VALUE;
+    private long preferredSeenMs;
+
+    LeadershipTransfer(Reactor reactor, Departure departure, int shardId, int replicaId) {
+        this.reactor = reactor;
+        this.departure = departure;
+        this.shardId = shardId;
+        this.replicaId = replicaId;
+        preferredSeenMs = reactor.loop().nowMs();
+    }
+
+    /** The replica that the leader must now hand over to, or {@link Shard#NO_REPLICA_ID}. It asks at each tick. */
+    int successor(Consensus group, boolean busy) {
+        Placement placement = reactor.view().placement();
+        if (departure.hasBegun()) {
+            return leave(placement, group, busy);
+        }
+        return reactor.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy);
+    }
+
+    /**
+     * An impaired leader waits for no turn. It hands over only to the directory's choice, so two such nodes never pass a
+     * shard back and forth. With a full disk, the placement that has that choice may never be saved.
+     */
+    private int stepDown(Consensus group) {
+        int preferred = requireNonNull(reactor.view().settings().newest())
+                .shard(shardId)
+                .preferred();
+        boolean isDue = reactor.loop().nowMs() >= soonestHandBackMs;
+        return preferred != replicaId && isDue && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, preferred)
+                ? preferred
+                : Shard.NO_REPLICA_ID;
+    }
+
+    /** A leader that is leaving takes whichever peer keeps up. */
+    private int leave(Placement placement, Consensus group, boolean busy) {
+        return placement.shard(shardId).succession().stream()
+                .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other))
+                .findFirst()
+                .filter(_ -> !busy || departure.letsBusyLeaderGo(reactor.loop().nowMs()))
+                .orElse(Shard.NO_REPLICA_ID);
+    }
+
+    /** The preferred leader may always trail. It is near enough if the append that starts a hand-over gives it the whole log. */
+    private int handBack(Placement placement, Consensus group, boolean busy) {
+        Shard shard = placement.shard(shardId);
+        long nowMs = reactor.loop().nowMs();
+        if (shard.preferred() != replicaId && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, shard.preferred())) {
+            preferredSeenMs = nowMs;
+            if (nowMs >= handBackAtMs
+                    && (!busy
+                            || Turns.isDue(
+                                    shard, placement.shards(), reactor.loop().wallMs()))) {
+                return shard.preferred();
+            }
+        } else if (nowMs - preferredSeenMs > MAX_LAPSE_MS) {
+            postponeHandBack();
+        }
+        return Shard.NO_REPLICA_ID;
+    }
+
+    void postponeHandBack() {
+        soonestHandBackMs = reactor.loop().nowMs() + HAND_BACK_MIN_MS;
+        if (handBackAtMs < soonestHandBackMs) {
+            handBackAtMs = soonestHandBackMs + reactor.loop().random().nextLong(HAND_BACK_SPREAD_MS);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/**
+ * Gets a moved assignment's {@link HandoffState} from its last host. With it the new host simply carries on, so a peer may fail
+ * in the middle of a planned move. Without it, the {@link RestartRule} applies.
+ *
+ * <p>One peer must know the new epoch first. Otherwise the old host could come back from an old disk after it has
+ * answered, and make a second majority with the other peer. That witness and the old host must have each other in,
+ * or the old host could start again without hearing from it, or it from the old host's heir.
+ */
+final class ReplicaHandoff {
+    private static final long PATIENCE_MS = 2000;
+    private static final long RETRY_MS = 25;
+
+    private final Reactor reactor;
+    private final int shard;
+    private final int replicaId;
+    private final int epoch;
+    private final String lastHost;
+    private final Consumer<@Nullable HandoffState> done;
+    private boolean over;
+
+    /** @param done given null if there is none to be had in time */
+    ReplicaHandoff(
+            Reactor reactor, Shard shard, int replicaId, String lastHost, Consumer<@Nullable HandoffState> done) {
+        this.reactor = reactor;
+        this.shard = shard.id();
+        this.replicaId = replicaId;
+        this.epoch = shard.assignments().get(replicaId).epoch();
+        this.lastHost = lastHost;
+        this.done = done;
+    }
+
+    void start() {
+        reactor.loop().schedule(PATIENCE_MS, () -> end(null));
+        Placement placement = reactor.view().placement();
+        placement
+                .shard(shard)
+                .peers(replicaId)
+                .forEach(peer -> ask(placement.address(shard, peer), Export.FENCE, _ -> onFenced(peer)));
+    }
+
+    private void onFenced(int witness) {
+        ask(lastHost, Export.HANDOFF_STATE, answer -> {
+            HandoffState handoffState = HandoffState.read(answer);
+            if (!handoffState.mark().excludes(witness)) {
+                end(handoffState);
+            }
+        });
+    }
+
+    void stop() {
+        over = true;
+    }
+
+    private void ask(String address, int type, Consumer<Decoder> then) {
+        if (!over) {
+            reactor.router()
+                    .fetch(
+                            shard,
+                            address,
+                            out -> out.number(type).number(replicaId).number(epoch),
+                            answer -> {
+                                if (answer instanceof Answer.Ok ok) {
+                                    then.accept(ok.body());
+                                } else {
+                                    reactor.loop().schedule(RETRY_MS, () -> ask(address, type, then));
+                                }
+                            });
+        }
+    }
+
+    private void end(@Nullable HandoffState handoffState) {
+        if (!over) {
+            over = true;
+            done.accept(handoffState);
+        }
+    }
+}

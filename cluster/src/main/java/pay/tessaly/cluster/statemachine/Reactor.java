@@ -1,0 +1,9 @@
+package pay.tessaly.cluster.statemachine;
+
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.MessageBatcher;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.route.View;
+
+/** One of a node's event loops, with its own way to other nodes. Code on one reactor shares only the view with others. */
+public record Reactor(int index, Loop loop, MessageBatcher messageBatcher, Router router, View view) {}

@@ -1,0 +1,35 @@
+package pay.tessaly.cluster.statemachine;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * A shard's deterministic state machine. Its binary form is its image: all of its state that isn't in the archive.
+ * It lives on one reactor.
+ */
+public interface StateMachine extends Encodable {
+    /** Makes an empty state machine. */
+    @FunctionalInterface
+    interface Factory {
+        StateMachine create(Reactor reactor, Shard shard, Archive archive);
+    }
+
+    /** @param result where to write the answer, if someone is waiting for it here */
+    void apply(Decoder command, long timeMs, @Nullable Encoder result);
+
+    /**
+     * The shard's feature level has risen, between two commands. For an image of that level it is called on the empty
+     * state machine, before {@link #load}.
+     */
+    default void upgrade(FeatureLevel level) {}
+
+    void load(Decoder image);
+
+    /** This replica now leads, and has applied all that earlier leaders committed. */
+    LeaderRole lead(Leader leader);
+}

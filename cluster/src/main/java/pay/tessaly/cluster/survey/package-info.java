@@ -1,2 +1,0 @@
-/** Asking every node one question, at a small cost to each. */
-package pay.tessaly.cluster.survey;

@@ -1,0 +1,54 @@
+package pay.tessaly.engine.admission;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+
+/** The calls of one node that wait for the gateway's rate limit, earliest deadline first. */
+final class CallQueue {
+    /** However busy the gateway is, one call in this many may be a poll, since callbacks can be lost. */
+    private static final int CALLS_PER_POLL = 20;
+
+    /** @param send must be run on {@code loop} */
+    record Entry(Priority priority, long dueMs, Loop loop, Runnable send) {}
+
+    private final List<ArrayDeque<Entry>> queues =
+            Priority.ALL.stream().map(_ -> new ArrayDeque<Entry>()).toList();
+    private int sinceLastPoll;
+
+    void add(Priority priority, long nowMs, Loop loop, Runnable send) {
+        queues.get(priority.ordinal()).add(new Entry(priority, nowMs + priority.yieldsMs, loop, send));
+    }
+
+    @Nullable
+    Entry next(boolean mayPoll) {
+        Entry operation = earliest(Priority.OPERATIONS);
+        Entry poll = mayPoll ? earliest(Priority.POLLS) : null;
+        Entry next = poll != null && (operation == null || sinceLastPoll >= CALLS_PER_POLL - 1) ? poll : operation;
+        if (next != null) {
+            sinceLastPoll = next.priority.isPoll() ? 0 : Math.min(CALLS_PER_POLL, sinceLastPoll + 1);
+            queues.get(next.priority.ordinal()).remove();
+        }
+        return next;
+    }
+
+    private @Nullable Entry earliest(List<Priority> among) {
+        Entry earliest = null;
+        for (Priority priority : among) {
+            Entry head = queues.get(priority.ordinal()).peek();
+            if (head != null && (earliest == null || head.dueMs < earliest.dueMs)) {
+                earliest = head;
+            }
+        }
+        return earliest;
+    }
+
+    int size(Priority priority) {
+        return queues.get(priority.ordinal()).size();
+    }
+
+    boolean isEmpty() {
+        return queues.stream().allMatch(ArrayDeque::isEmpty);
+    }
+}

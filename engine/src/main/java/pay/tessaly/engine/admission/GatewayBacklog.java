@@ -1,0 +1,102 @@
+package pay.tessaly.engine.admission;
+
+import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
+import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
+
+import java.util.List;
+
+/** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
+final class GatewayBacklog {
+    /** What a gateway that has shown nothing yet is counted on for. Three nodes then count on about 100 calls a second. */
+    private static final double MIN_PACE_PER_S = 30;
+
+    /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
+    private static final double MAX_OUTAGE_BACKLOG_S = 12;
+
+    /** A few calls that are stuck are no outage. */
+    private static final int STRAY_OVERDUE_CALLS = 16;
+
+    private static final double PEAK_WINDOW_MS = 100_000;
+    private static final int AVERAGE_OVER_CALLS = 50;
+
+    private final CallCounts totals = new CallCounts();
+
+    /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
+    private final List<DecayingRate> reserved =
+            Priority.OPERATIONS.stream().map(_ -> new DecayingRate(1000)).toList();
+
+    private final DecayingRate settled = new DecayingRate(1000);
+    private final DecayingRate peakSettled = new DecayingRate(PEAK_WINDOW_MS);
+    private double latencyS;
+    private double callsPerCheckout = 5;
+    private int checkoutsSeen;
+
+    void pass(long elapsedMs) {
+        settled.pass(elapsedMs);
+        reserved.forEach(each -> each.pass(elapsedMs));
+        // Refusals lower the pace, so they must not lower the estimate that causes them.
+        if (!hasOverdueCalls()) {
+            peakSettled.pass(elapsedMs);
+        }
+    }
+
+    void add(CallCounts counts) {
+        totals.addOpen(counts);
+        Priority.OPERATIONS.forEach(each -> reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]));
+        settled.add(counts.settled);
+        peakSettled.set(Math.max(peakSettled.perS(), settled.perS()));
+        latencyS +=
+                (counts.answerMs / 1000.0 - latencyS * counts.answered) / Math.max(AVERAGE_OVER_CALLS, counts.answered);
+    }
+
+    void reserve(Priority priority, int calls) {
+        if (priority == Priority.AUTHORIZATION) {
+            checkoutsSeen = Math.min(AVERAGE_OVER_CALLS, checkoutsSeen + 1);
+            callsPerCheckout += (calls - callsPerCheckout) / (checkoutsSeen + 1);
+        }
+        reserved.get(priority.ordinal()).add(priority == Priority.AUTHORIZATION ? 1 : calls);
+    }
+
+    /** How many calls are to come from those of this priority that are reserved, and from {@code more} of them. */
+    double calls(Priority priority, int more) {
+        return (reserved.get(priority.ordinal()).count() + more)
+                * (priority == Priority.AUTHORIZATION ? callsPerCheckout : 1);
+    }
+
+    int open() {
+        return totals.open();
+    }
+
+    boolean hasOverdueCalls() {
+        return overdue(Priority.AUTHORIZATION) || overdue(Priority.TRANSFER);
+    }
+
+    /** A gateway that answers no payouts may still take checkouts, and the reverse. */
+    private boolean overdue(Priority priority) {
+        int count = priority == Priority.TRANSFER
+                ? totals.open(priority, OVERDUE)
+                : totals.open(Priority.CAPTURE, OVERDUE) + totals.open(Priority.AUTHORIZATION, OVERDUE);
+        return count > STRAY_OVERDUE_CALLS;
+    }
+
+    /** A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. */
+    boolean isTooLongForOutage(Priority priority) {
+        if (!overdue(priority)) {
+            return false;
+        }
+        double owed = 0;
+        for (Priority each : Priority.OPERATIONS) {
+            owed += calls(each, totals.open(each, ACTIVE) + totals.open(each, OVERDUE));
+        }
+        return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
+    }
+
+    /**
+     * How many more calls of this priority could open, and wait no longer than {@code waitS} if the gateway turned out to
+     * take no more than it does now. This is a slow start: it grows as the calls settle.
+     */
+    double window(Priority priority, double waitS) {
+        return Math.max(MIN_PACE_PER_S, settled.perS()) * (latencyS + waitS)
+                - calls(priority, totals.open(priority, ACTIVE));
+    }
+}

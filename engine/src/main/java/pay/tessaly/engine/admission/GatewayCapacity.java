@@ -1,0 +1,188 @@
+package pay.tessaly.engine.admission;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * One node's part of the gateway's capacity. It sends calls in the order of their {@link Priority}, and admits work by how long
+ * its calls would wait: the less that it matters, the shorter the wait at which it is refused.
+ *
+ * <p>All reactors share it, since one reactor of a small shop makes too few calls to learn from, and a run on one reactor must yield to
+ * checkouts on another. While the gateway is well, a checkout and its calls only read a flag here.
+ */
+public final class GatewayCapacity {
+    /** Everything that is accepted must be final within this time. */
+    public static final long FINAL_WITHIN_MS = 60_000;
+
+    /** The wait beyond which a checkout is refused, and a client's refund or payout. */
+    private static final double MAX_WAIT_S = 2;
+
+    /** A capture of a hold can be repeated later, and a shopper can't wait. */
+    private static final double MAX_CAPTURE_WAIT_S = MAX_WAIT_S / 2;
+
+    private static final double MAX_BACKGROUND_WAIT_S = MAX_WAIT_S / 4;
+
+    /** Captures, refunds and payouts get this share however many checkouts there are. Polls get no more than it. */
+    private static final double SHARE = 0.25;
+
+    /** The part of its deadline that work may spend in the queue. The rest is for the gateway, retries and a failover. */
+    private static final double DEADLINE_SHARE = 0.25;
+
+    /** Bounds the node's memory. All but checkouts stop at half of it. */
+    private static final int MAX_OPEN_CALLS = 250_000;
+
+    private static final long DRAIN_MS = 5;
+    private static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
+
+    private final AdaptiveRateLimit limit = new AdaptiveRateLimit();
+    private final GatewayBacklog backlog = new GatewayBacklog();
+    private final CallQueue queue = new CallQueue();
+    private final TokenBucket callTokens = new TokenBucket();
+    private final TokenBucket pollTokens = new TokenBucket();
+    private final TokenBucket shareTokens = new TokenBucket();
+    private long updatedMs;
+    private boolean draining;
+    private volatile boolean limited;
+    private volatile boolean strained;
+
+    public GatewayCapacity(long nowMs) {
+        updatedMs = nowMs;
+    }
+
+    /** If not, a call of this priority may be sent at once. */
+    public boolean mustQueue(Priority priority) {
+        return limited || priority.isPoll();
+    }
+
+    /** Runs {@code send} on the caller's loop when its turn has come. */
+    public synchronized void enqueue(Priority priority, Loop loop, Runnable send) {
+        queue.add(priority, loop.nowMs(), loop, send);
+        if (!draining) {
+            drain(loop);
+        }
+    }
+
+    private synchronized void drain(Loop timer) {
+        advance(timer.nowMs());
+        while (callTokens.hasToken()) {
+            CallQueue.Entry next = queue.next(pollTokens.hasToken());
+            if (next == null) {
+                break;
+            }
+            callTokens.take(1);
+            pollTokens.take(next.priority().isPoll() ? 1 : 0);
+            next.loop().execute(next.send());
+        }
+        draining = !queue.isEmpty();
+        if (draining) {
+            timer.schedule(DRAIN_MS, () -> drain(timer));
+        }
+    }
+
+    public synchronized void report(CallCounts counts, long nowMs) {
+        advance(nowMs);
+        backlog.add(counts);
+        callTokens.take(-counts.unsent);
+        limit.observe(counts.sent, counts.answered, counts.refused, waitS(Priority.AUTHORIZATION));
+        publish();
+    }
+
+    private void advance(long nowMs) {
+        long elapsedMs = Math.max(0, nowMs - updatedMs);
+        if (elapsedMs > 0) {
+            updatedMs = nowMs;
+            limit.pass(elapsedMs);
+            backlog.pass(elapsedMs);
+            publish();
+        }
+        callTokens.refill(limit.perS(), elapsedMs);
+        shareTokens.refill(SHARE * limit.perS(), elapsedMs);
+        pollTokens.refill(SHARE * limit.capacityPerS(), elapsedMs);
+    }
+
+    private void publish() {
+        limited = limit.isOn();
+        strained = limited || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
+    }
+
+    /**
+     * Returns null and counts on the work, or says why it is refused.
+     *
+     * @param priority of its first call
+     * @param calls how many it will make
+     * @param timeoutMs after which it would be undone
+     */
+    public @Nullable String admit(Priority priority, int calls, long timeoutMs, long nowMs) {
+        if (priority == Priority.AUTHORIZATION && !strained) {
+            return null;
+        }
+        synchronized (this) {
+            advance(nowMs);
+            String why = whyClosed(priority);
+            if (why == null) {
+                why = whyTooLate(priority, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
+            }
+            if (why == null) {
+                backlog.reserve(priority, calls);
+            }
+            return why;
+        }
+    }
+
+    /** How many voids or payouts that can wait may be opened now, up to {@code wanted}. They are counted on. */
+    public synchronized int takeSpare(int wanted, long nowMs) {
+        advance(nowMs);
+        double spare = limit.isOn()
+                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(Priority.TRANSFER)) * limit.perS())
+                : backlog.window(Priority.TRANSFER, MAX_WAIT_S / 2);
+        int granted = whyClosed(Priority.TRANSFER) == null ? Math.clamp((long) spare, 0, wanted) : 0;
+        backlog.reserve(Priority.TRANSFER, granted);
+        return granted;
+    }
+
+    private @Nullable String whyClosed(Priority priority) {
+        if (backlog.open() >= (priority == Priority.AUTHORIZATION ? MAX_OPEN_CALLS : MAX_OPEN_CALLS / 2)) {
+            return "too many calls to the card gateway are open";
+        }
+        return backlog.isTooLongForOutage(priority)
+                ? "the card gateway isn't answering, and open payments come first"
+                : null;
+    }
+
+    private @Nullable String whyTooLate(Priority priority, int calls, double allowedS) {
+        if (priority == Priority.AUTHORIZATION) {
+            // Captures that were taken before the limit was known delay checkouts, but don't keep them out.
+            double behindOthersS = waitS(priority) - waitS(Priority.CAPTURE);
+            return behindOthersS > MAX_WAIT_S || waitS(priority) > allowedS ? AT_RATE_LIMIT : null;
+        }
+        if (!limit.isOn()) {
+            // Half, since other nodes may be counting on the same capacity.
+            return backlog.window(priority, allowedS / 2) > 0
+                    ? null
+                    : "the card gateway has yet to show that it takes more";
+        }
+        // Its own calls may take as long again, or a large order would never fit.
+        if (waitS(priority) > allowedS || calls / limit.perS() > 2 * allowedS) {
+            return AT_RATE_LIMIT;
+        }
+        if (priority == Priority.CAPTURE
+                ? waitS(Priority.AUTHORIZATION) <= MAX_CAPTURE_WAIT_S
+                : waitS(priority) <= MAX_WAIT_S) {
+            return null;
+        }
+        if (!shareTokens.hasToken()) {
+            return AT_RATE_LIMIT;
+        }
+        shareTokens.take(calls);
+        return null;
+    }
+
+    /** How long the gateway needs for the calls that come before one of this priority. */
+    private double waitS(Priority priority) {
+        double calls = 0;
+        for (Priority ahead : Priority.OPERATIONS.subList(0, priority.ordinal() + 1)) {
+            calls += backlog.calls(ahead, queue.size(ahead));
+        }
+        return calls / limit.perS();
+    }
+}

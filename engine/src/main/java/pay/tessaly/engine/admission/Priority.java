@@ -1,0 +1,39 @@
+package pay.tessaly.engine.admission;
+
+import java.util.List;
+import pay.tessaly.money.saga.OperationRef;
+
+/** The one order in which calls get the gateway's capacity when there isn't enough. */
+public enum Priority {
+    CAPTURE(0),
+    AUTHORIZATION(2000),
+    /** Voids, refunds and payouts. */
+    TRANSFER(5000),
+    /** Asks again about an operation that has stayed pending. Polls have a share of their own. */
+    POLL(0),
+    /** The same for a payout, which a bank may take days over. */
+    PAYOUT_POLL(30_000);
+
+    static final List<Priority> ALL = List.of(values());
+    static final List<Priority> OPERATIONS = List.of(CAPTURE, AUTHORIZATION, TRANSFER);
+    static final List<Priority> POLLS = List.of(POLL, PAYOUT_POLL);
+
+    /** A call is overtaken by those of the first rank for this long and no longer, so that none starves. */
+    final long yieldsMs;
+
+    Priority(long yieldsMs) {
+        this.yieldsMs = yieldsMs;
+    }
+
+    public static Priority of(OperationRef.Kind kind) {
+        return switch (kind) {
+            case CAPTURE -> CAPTURE;
+            case AUTHORIZATION -> AUTHORIZATION;
+            case VOID, REVERSAL, REFUND, PAYOUT -> TRANSFER;
+        };
+    }
+
+    public boolean isPoll() {
+        return this == POLL || this == PAYOUT_POLL;
+    }
+}

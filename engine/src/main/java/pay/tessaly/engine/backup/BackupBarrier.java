@@ -1,0 +1,128 @@
+package pay.tessaly.engine.backup;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * One leader's part in backups: it keeps an image of its shard until that has been fetched.
+ *
+ * <p>A ledger's copy must have every entry that a checkout shard's copy has dropped from its outbox, and none that it
+ * hasn't made yet. So checkout shards first <em>hold</em>: they go on sending entries but drop none. Then the ledger's
+ * images are taken, and then theirs. What was dropped was posted before the hold, and what is posted was made before
+ * the later image. A hold lives only in one leader's memory, and an image is refused unless it is still unbroken.
+ */
+public final class BackupBarrier {
+    /** Checkouts can't complete meanwhile, so a backup that stalls is given up. */
+    private static final long MAX_HOLD_MS = 2000;
+
+    private static final long KEEP_UNREAD_MS = 600_000;
+    private static final long KEEP_READ_MS = 15_000;
+    private static final int MAX_KEPT = 2;
+    private static final int PIECE_BYTES = 512 << 10;
+
+    /** What identifies an image. */
+    public record Taken(long historyEnd, int imageBytes, int checksum) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.number(historyEnd).number(imageBytes).fixed32(checksum);
+        }
+
+        public static Taken read(Decoder in) {
+            return new Taken(in.number(), in.count(), in.fixed32());
+        }
+
+        static Taken of(long historyEnd, byte[] image) {
+            CRC32C crc = new CRC32C();
+            crc.update(image);
+            return new Taken(historyEnd, image.length, (int) crc.getValue());
+        }
+
+        public boolean describes(byte[] image) {
+            return equals(of(historyEnd, image));
+        }
+    }
+
+    private record Kept(Taken taken, byte[] image, long untilMs) {}
+
+    private final Loop loop;
+    private final Leader leader;
+    private final Archive archive;
+    private final boolean needsHold;
+    private final Map<Long, Long> holdsUntilMs = new HashMap<>();
+    private final LinkedHashMap<Long, Kept> kept = new LinkedHashMap<>();
+
+    public BackupBarrier(Loop loop, Leader leader, Archive archive, boolean needsHold) {
+        this.loop = loop;
+        this.leader = leader;
+        this.archive = archive;
+        this.needsHold = needsHold;
+    }
+
+    public boolean isHolding() {
+        return !holdsUntilMs.isEmpty();
+    }
+
+    /**
+     * A copy of a HOLD may come late, when the ledger's images are taken already. So a hold answers with a token of its
+     * own, which the TAKE must bring.
+     */
+    public Answer answer(BarrierQuery query) {
+        return switch (query.step()) {
+            case HOLD -> {
+                long token = loop.random().nextLong(Long.MAX_VALUE);
+                holdsUntilMs.put(token, loop.nowMs() + MAX_HOLD_MS);
+                yield ok(out -> out.number(token));
+            }
+            case TAKE -> take(query.id());
+            case READ -> read(query.id(), query.from());
+        };
+    }
+
+    private Answer take(long id) {
+        Kept cut = kept.get(id);
+        if (cut == null) {
+            if (needsHold && holdsUntilMs.remove(id) == null) {
+                return Answer.unavailable("a shard changed its leader or was slow while the backup began");
+            }
+            byte[] image = leader.image();
+            cut = new Kept(Taken.of(archive.end(), image), image, loop.nowMs() + KEEP_UNREAD_MS);
+            kept.put(id, cut);
+            if (kept.size() > MAX_KEPT) {
+                kept.pollFirstEntry();
+            }
+        }
+        return ok(cut.taken);
+    }
+
+    private Answer read(long id, int from) {
+        Kept cut = kept.get(id);
+        if (cut == null || from > cut.image.length) {
+            return Answer.unavailable("the shard's leader no longer has this image");
+        }
+        int length = Math.min(PIECE_BYTES, cut.image.length - from);
+        if (from + length == cut.image.length) {
+            kept.put(id, new Kept(cut.taken, cut.image, loop.nowMs() + KEEP_READ_MS));
+        }
+        return ok(out -> out.raw(cut.image, from, length));
+    }
+
+    private static Answer ok(Encodable body) {
+        return Answer.ok(Reply.of(body)::writeReply);
+    }
+
+    public void tick() {
+        long nowMs = loop.nowMs();
+        holdsUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
+        kept.values().removeIf(cut -> nowMs >= cut.untilMs);
+    }
+}

@@ -1,0 +1,2 @@
+/** A shard's part in a consistent backup. */
+package pay.tessaly.engine.backup;

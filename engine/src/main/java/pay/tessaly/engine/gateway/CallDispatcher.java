@@ -1,0 +1,236 @@
+package pay.tessaly.engine.gateway;
+
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+
+/** Makes the gateway calls of one shard, for as long as one replica leads it. */
+public final class CallDispatcher {
+    /** How far the nodes' times of day may differ. It only decides whether a stored error is outwaited. */
+    private static final long CLOCK_SKEW_MS = 3_600_000;
+
+    /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
+    private static final long TAKE_OVER_SPREAD_MS = 1000;
+
+    private final GatewayScheduler scheduler;
+    private final Loop loop;
+    private final Leader leader;
+    private final Consumer<Command> toNextLeader;
+    private final ObjectOpenHashSet<InFlightCall> open = new ObjectOpenHashSet<>();
+    private final Encoder scratch = new Encoder();
+    private final Pauses pauses;
+    private final SearchCanary canary;
+    private final Supplier<FeatureLevel> level;
+
+    /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
+    private final Map<String, Integer> openVoids = new HashMap<>();
+
+    private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
+    private boolean ended;
+
+    public CallDispatcher(
+            GatewayScheduler scheduler,
+            Loop loop,
+            Leader leader,
+            Supplier<FeatureLevel> level,
+            Consumer<Command> toNextLeader) {
+        pauses = new Pauses(loop);
+        canary = new SearchCanary(scheduler.gateway());
+        this.level = level;
+        this.scheduler = scheduler;
+        this.loop = loop;
+        this.leader = leader;
+        this.toNextLeader = toNextLeader;
+    }
+
+    /** Takes on a call that has just been committed. */
+    public void start(GatewayCall call) {
+        int attemptsBefore = call.ref().attempt() - 1;
+        InFlightCall inFlightCall = add(call, CallSafety.Origin.NOBODY, 0);
+        gatherer.opened(inFlightCall, call.ref());
+        inFlightCall.startAfter(attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random()));
+    }
+
+    /** Takes on a call that an earlier leader may have sent. */
+    public void inherit(GatewayCall call) {
+        takeOver(call, CallSafety.Origin.EARLIER_LEADER);
+    }
+
+    /** Takes on a call that the lost cluster of a restore may have sent. */
+    public void inheritFromLostCluster(GatewayCall call) {
+        takeOver(call, CallSafety.Origin.LOST_CLUSTER);
+    }
+
+    private void takeOver(GatewayCall call, CallSafety.Origin origin) {
+        add(call, origin, mostAgeMs(call.sinceMs()))
+                .startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+    }
+
+    private long mostAgeMs(long sinceMs) {
+        return Math.max(0, loop.wallMs() - sinceMs) + CLOCK_SKEW_MS;
+    }
+
+    private InFlightCall add(GatewayCall call, CallSafety.Origin origin, long ageMs) {
+        InFlightCall inFlightCall = new InFlightCall(this, call, origin, ageMs);
+        Invariant.check(open.add(inFlightCall), "an attempt opens once");
+        if (call.ref().kind() == OperationRef.Kind.VOID) {
+            openVoids.merge(call.ref().owner(), 1, Integer::sum);
+        }
+        return inFlightCall;
+    }
+
+    /**
+     * A restored cluster knows that a checkout was being undone by its void, or by the first attempt at a reversal. So a later
+     * attempt waits for the void.
+     */
+    boolean waitsForVoid(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.REVERSAL && ref.attempt() > 1 && openVoids.containsKey(ref.owner());
+    }
+
+    /** The call's outcome is committed. It may have come by a callback. */
+    public void settled(OperationRef ref) {
+        InFlightCall inFlightCall = find(ref);
+        if (inFlightCall != null) {
+            open.remove(inFlightCall);
+            if (ref.kind() == OperationRef.Kind.VOID) {
+                openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
+            }
+            gatherer.release(inFlightCall);
+            inFlightCall.end(true);
+        }
+    }
+
+    /**
+     * Gives up a call whose amount is out of date, if it has never been sent. It ends here before its key is declared dead,
+     * and that entry is applied, if ever, before a later leader takes the call on.
+     */
+    public void withdraw(OperationRef ref) {
+        InFlightCall inFlightCall = find(ref);
+        if (inFlightCall != null && inFlightCall.isUntouched()) {
+            inFlightCall.end(false);
+            leader.propose(Command.settle(new Outcome(ref, Outcome.Result.KEY_DEAD, "")));
+        }
+    }
+
+    @Nullable
+    InFlightCall find(OperationRef ref) {
+        return open.get(new PackedCall(ref, scratch));
+    }
+
+    public void forEachCall(Consumer<GatewayCall> action) {
+        open.forEach(inFlightCall -> action.accept(inFlightCall.call()));
+    }
+
+    /** One for each of the saga's open calls. */
+    public List<CallProgress> progress(Saga saga) {
+        List<CallProgress> calls = new ArrayList<>();
+        saga.forEachOpenCall(call -> {
+            InFlightCall inFlightCall = find(call.ref());
+            if (inFlightCall != null) {
+                calls.add(inFlightCall.progress().readableAt(level.get()));
+            }
+        });
+        return calls;
+    }
+
+    /** Ends an open call's pause, if it is in one. */
+    public void hurry(OperationRef ref) {
+        Optional.ofNullable(find(ref)).ifPresent(InFlightCall::hurry);
+    }
+
+    /**
+     * Takes a callback's outcome, if it is a success that can wait for its siblings'. The callback may then be acknowledged
+     * unsaved, since a new leader would ask the gateway again.
+     */
+    public boolean gather(Outcome outcome) {
+        InFlightCall inFlightCall = find(outcome.ref());
+        return inFlightCall != null && gatherer.take(inFlightCall, outcome);
+    }
+
+    /** Takes a callback's outcome, if its operation is that of an open call. It too may be acknowledged unsaved. */
+    public void calledBack(Outcome outcome, long fingerprint) {
+        InFlightCall inFlightCall = find(outcome.ref());
+        if (inFlightCall == null) {
+            return;
+        }
+        if (inFlightCall.isOwn(outcome.operation(), fingerprint)) {
+            report(inFlightCall, outcome);
+        } else {
+            scheduler.meters().mismatchedCallback(outcome.ref());
+        }
+    }
+
+    /** A decision is true for ever, so one that comes after the term as leader is passed on. A dead key's proof isn't. */
+    void report(InFlightCall inFlightCall, Outcome outcome) {
+        if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
+            gatherer.release(inFlightCall);
+            commit(Command.settle(outcome));
+        }
+    }
+
+    private void commit(Command command) {
+        if (ended) {
+            toNextLeader.accept(command);
+        } else {
+            leader.propose(command);
+        }
+    }
+
+    public void end() {
+        ended = true;
+        open.forEach(inFlightCall -> {
+            gatherer.release(inFlightCall);
+            inFlightCall.end(false);
+        });
+        open.clear();
+    }
+
+    GatewayScheduler scheduler() {
+        return scheduler;
+    }
+
+    CaptureGatherer gatherer() {
+        return gatherer;
+    }
+
+    /** Whether this replica is sure that it still leads. */
+    boolean mayCall() {
+        return !ended && leader.holdsLease();
+    }
+
+    SearchCanary canary() {
+        return canary;
+    }
+
+    Pauses pauses() {
+        return pauses;
+    }
+
+    Encoder scratch() {
+        return scratch;
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    Leader leader() {
+        return leader;
+    }
+}

@@ -1,0 +1,225 @@
+package pay.tessaly.engine.gateway;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.gateway.CallProgress.Doubt;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * Decides what may be done about a call whose key may have been used, so that it never moves money twice. It makes no
+ * request and sets no timer, and its times are of one node's steady clock.
+ *
+ * <p><b>The same key</b> is sent again only shortly after a moment at which the operation is known not to have existed:
+ * the key's first use, or a look-up that found nothing. Whatever was made since is still remembered when the request
+ * arrives. "Shortly" is a few seconds whatever the gateway promises, since keys are dropped early in outages.
+ *
+ * <p><b>A new key, or a decline that the gateway never gave,</b> needs proof. Sending stops; every copy that may still
+ * run is outwaited; and then a look-up finds nothing. If that look-up is a search, the search must first have shown a
+ * recent operation that is known to exist. An authorization gets a new key only after the gateway's own 500.
+ *
+ * <p>A second hold is voided, a second void does nothing, and a capture's look-up doesn't lag. Refunds, reversals and
+ * payouts have none of these nets. So they also outwait a search that is far behind, and once a copy of theirs has gone
+ * unanswered, no rejection fails them: the two waits wouldn't fit in the minute, and no wait bounds a broken gateway.
+ */
+final class CallSafety {
+    private static final long SLACK_MS = 250;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The other half is for the search's lag, and for the time that it and the request take. */
+    private static final long MAX_REPLAY_WINDOW_MS = GatewayProfile.TOLERATED_KEY_TTL_MS / 2;
+
+    /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
+    private static final long REJECTED_FOR_GOOD_MS = 10_000;
+
+    /** Who else may have used the key. */
+    enum Origin {
+        NOBODY,
+        EARLIER_LEADER,
+        /** A cluster that was lost, and which may have used the payment's id for other terms. */
+        LOST_CLUSTER
+    }
+
+    private final GatewayProfile profile;
+    private final Origin origin;
+    private final OperationRef.Kind kind;
+
+    /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
+    private final long keyKeptUntilMs;
+
+    private long replayUntilMs = Long.MIN_VALUE;
+    private long lastSentMs;
+    private boolean copyUnanswered;
+    private boolean sawStoredError;
+    private long firstRejectedMs = NEVER;
+
+    /** What proof will make of the call. Once it is set, nothing is sent. */
+    private Outcome.@Nullable Result ending;
+
+    /** A look-up that starts at this time or later, and finds nothing, is that proof. */
+    private long provableAtMs = NEVER;
+
+    private boolean canaryChosen;
+    private @Nullable GatewayCall canary;
+    private boolean failedByOperator;
+    private Doubt doubt = Doubt.NONE;
+
+    /**
+     * It starts with a look-up, unless {@link #firstUsed} follows.
+     *
+     * @param lastSentMs no copy was sent after this
+     */
+    CallSafety(GatewayProfile profile, OperationRef.Kind kind, long lastSentMs, long keyKeptUntilMs, Origin origin) {
+        this.profile = profile;
+        this.kind = kind;
+        this.lastSentMs = lastSentMs;
+        this.keyKeptUntilMs = keyKeptUntilMs;
+        this.origin = origin;
+    }
+
+    /** The copy that was sent last was the first. */
+    CallSafety firstUsed() {
+        replayUntilMs = Math.min(keyKeptUntilMs, lastSentMs + MAX_REPLAY_WINDOW_MS);
+        return this;
+    }
+
+    /** Whether a copy may be sent now. If so, it counts as sent. */
+    boolean trySend(long nowMs) {
+        if (ending != null || nowMs >= replayUntilMs) {
+            return false;
+        }
+        lastSentMs = nowMs;
+        return true;
+    }
+
+    /** A call that must be found by a search before this one is looked up, or null. */
+    @Nullable
+    GatewayCall canary(SearchCanary canaries, OperationRef ref, long nowMs) {
+        if (!canaryChosen && nowMs >= provableAtMs && profile.needsSearch(kind)) {
+            canaryChosen = true;
+            canary = canaries.due(ref, nowMs);
+        }
+        return failedByOperator ? null : canary;
+    }
+
+    /** Returns whether the search has shown the canary. */
+    boolean onCanary(GatewayResult gatewayResult) {
+        if (gatewayResult.isOperation()) {
+            canary = null;
+            doubt = Doubt.NO_OUTCOME;
+        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
+            doubt = Doubt.SEARCH_BEHIND;
+        }
+        return canary == null;
+    }
+
+    /** Takes an answer to a copy that shows no operation. */
+    void onSent(GatewayResult gatewayResult, long nowMs) {
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            return;
+        }
+        raise(gatewayResult == GatewayResult.Nothing.MISMATCH ? Doubt.MISMATCH : Doubt.NO_OUTCOME);
+        if (gatewayResult == GatewayResult.Nothing.REJECTED) {
+            onRejected();
+            return;
+        }
+        copyUnanswered = true;
+        if (gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ending == null) {
+            onStoredError(nowMs);
+        }
+    }
+
+    /**
+     * While the key is kept, a copy that is held up will meet the same error, so none is outwaited. But an error names
+     * no call, and may be another's. So that short cut needs it twice, which a stored one gives.
+     */
+    private void onStoredError(long nowMs) {
+        if (!profile.promisesBounds()) {
+            stopSending(Outcome.Result.KEY_DEAD, NEVER);
+            raise(Doubt.UNPROVABLE);
+        } else if (isIrreversible()) {
+            stopSending(
+                    Outcome.Result.KEY_DEAD, Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
+        } else if (nowMs >= keyKeptUntilMs) {
+            stopSending(Outcome.Result.KEY_DEAD, outwaitedMs());
+        } else if (sawStoredError) {
+            stopSending(Outcome.Result.KEY_DEAD, nowMs + lagMs());
+        }
+        sawStoredError = true;
+    }
+
+    /** It says nothing of earlier copies, so a look-up comes next. */
+    private void onRejected() {
+        firstRejectedMs = Math.min(firstRejectedMs, lastSentMs);
+        replayUntilMs = Long.MIN_VALUE;
+        if (lastSentMs - firstRejectedMs < REJECTED_FOR_GOOD_MS) {
+            return;
+        }
+        if ((copyUnanswered || origin != Origin.NOBODY) && (isIrreversible() || !profile.promisesBounds())) {
+            raise(Doubt.UNPROVABLE);
+        } else {
+            stopSending(Outcome.Result.DECLINED, outwaitedMs());
+        }
+    }
+
+    /** Takes a look-up's answer that shows no operation. Returns the call's outcome if that is now proved. */
+    Outcome.@Nullable Result onLookedUp(GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs) {
+        boolean absent = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
+        if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN
+                && !copyUnanswered
+                && origin != Origin.EARLIER_LEADER) {
+            // No copy of this call can have made that operation, so it is of an earlier use of the id.
+            absent = true;
+            if (ending == null) {
+                stopSending(Outcome.Result.DECLINED, outwaitedMs());
+            }
+        } else if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN
+                || gatewayResult == GatewayResult.Nothing.MISMATCH) {
+            raise(Doubt.MISMATCH);
+        } else if (!absent && !(gatewayResult instanceof GatewayResult.Throttled)) {
+            raise(Doubt.NO_OUTCOME);
+        }
+        if (absent && ending == null) {
+            replayUntilMs = Math.min(askedMs + replayWindowMs, nowMs + MAX_REPLAY_WINDOW_MS);
+        }
+        return (absent || failedByOperator) && askedMs >= provableAtMs ? ending : null;
+    }
+
+    /** An operator's word stands in for proof. Copies are still outwaited, and an operation that shows up still counts. */
+    void failByOperator() {
+        failedByOperator = true;
+        stopSending(Outcome.Result.DECLINED, outwaitedMs());
+    }
+
+    boolean hasStoppedSending() {
+        return ending != null;
+    }
+
+    /** Why the call is still open, as far as that is more than having to wait its turn. */
+    Doubt doubt() {
+        return doubt;
+    }
+
+    private void raise(Doubt found) {
+        doubt = found.compareTo(doubt) > 0 ? found : doubt;
+    }
+
+    private void stopSending(Outcome.Result result, long visibleAtMs) {
+        ending = result;
+        provableAtMs = visibleAtMs == NEVER ? NEVER : visibleAtMs + SLACK_MS;
+    }
+
+    /** By then, a look-up shows whatever any copy has made. */
+    private long outwaitedMs() {
+        return lastSentMs + profile.inFlightMs() + lagMs();
+    }
+
+    private long lagMs() {
+        return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
+    }
+
+    /** Whether a second operation would move money, and only a search can rule the first out. */
+    private boolean isIrreversible() {
+        return kind != OperationRef.Kind.AUTHORIZATION && kind != OperationRef.Kind.VOID && profile.needsSearch(kind);
+    }
+}

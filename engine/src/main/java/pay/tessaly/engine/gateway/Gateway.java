@@ -1,0 +1,39 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * A card gateway, as one reactor sees it. An adapter for a real one implements this. Each request answers exactly once,
+ * later, on the reactor, and never retries. It shows an operation only if that matches the call.
+ */
+public interface Gateway {
+    GatewayProfile profile();
+
+    /** Which of several gateways that share nothing serves this call. */
+    int placeOf(OperationRef ref);
+
+    /** What a callback's operation must have to be this call's. */
+    long fingerprint(GatewayCall call);
+
+    /** Asks for the operation, under a key that depends only on the call's ref. */
+    void send(GatewayCall call, Consumer<GatewayResult> then);
+
+    /** Looks for the operation that was made for a call, in the search index. It moves no money. */
+    void search(GatewayCall call, Consumer<GatewayResult> then);
+
+    /** Like {@link #search}, but with no lag unless the profile {@link GatewayProfile#needsSearch needs the search}. */
+    void lookUp(GatewayCall call, Consumer<GatewayResult> then);
+
+    /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded. */
+    void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
+
+    /** Like {@link #search}, whatever the amount. It also gives the {@link GatewayCall#reason} that the operation was sent with, or empty. */
+    void searchAny(OperationRef ref, BiConsumer<GatewayResult, String> then);
+
+    /** Reads the call's operation by its id. */
+    void read(GatewayCall call, String operation, Consumer<GatewayResult> then);
+}

@@ -1,0 +1,172 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+
+/**
+ * Finds out whether what answers at one of a node's addresses is the cluster's gateway, and takes the node's key. A key
+ * that is replayed at another gateway, or another account, moves money again.
+ *
+ * <p>The proof is the <em>mark</em>: the id in the first row of the settlement feed, which never changes and which no
+ * other account has. Until something has settled there is none, and the address at which the gateway first answered
+ * stands in for it. If none has ever answered, nothing was sent, so a mistyped address can be replaced.
+ */
+final class GatewayIdentity {
+    /** One failure may be a lost packet, and would let a node with a wrong key become ready. */
+    private static final int FAILURES_FOR_OUTAGE = 2;
+
+    /** So are this many seconds of silence, however long a read may take. */
+    private static final int SILENT_PROBES_FOR_OUTAGE = 8;
+
+    /** A new address first leaves the founder's time to answer for any node that has it. */
+    private static final int ANSWERS_BEFORE_CLAIM = 3;
+
+    private final GatewaySettings clusterSettings;
+    private final int place;
+    private final String address;
+    private final Settlements feed;
+    private final BiConsumer<String, String> configure;
+    private final Runnable changed;
+
+    private volatile boolean proved;
+    private volatile boolean keySuspect;
+    private @Nullable String provedMark;
+    private String fault = "";
+    private int lastStatus;
+    private int probes;
+    private int failures;
+    private int answers;
+
+    /**
+     * @param configure sets one of the cluster's settings
+     * @param changed runs when {@link #fault} or {@link #wasTried} may have
+     */
+    GatewayIdentity(
+            GatewaySettings clusterSettings,
+            int place,
+            HttpGateway.Endpoint endpoint,
+            String key,
+            BiConsumer<String, String> configure,
+            Runnable changed) {
+        this.clusterSettings = clusterSettings;
+        this.place = place;
+        this.configure = configure;
+        this.changed = changed;
+        address = clusterSettings.addresses().get(place);
+        feed = new HttpSettlements(
+                (request, timeoutMs, then) -> endpoint.send(request, timeoutMs, response -> {
+                    lastStatus = response.status();
+                    then.accept(response);
+                }),
+                key);
+    }
+
+    /** Any thread may ask. */
+    boolean isProved() {
+        return proved;
+    }
+
+    /** A call got a 401. Any thread may say so. */
+    void suspectKey() {
+        keySuspect = true;
+    }
+
+    /** What is wrong with this node's address or key, or empty. An outage is no fault of the node's. */
+    String fault() {
+        return fault;
+    }
+
+    boolean wasTried() {
+        return answers > 0 || failures >= FAILURES_FOR_OUTAGE || probes >= SILENT_PROBES_FOR_OUTAGE;
+    }
+
+    /**
+     * Called every second. Probes may overlap, so that a lost one doesn't hold every payment up.
+     *
+     * @param offers whether it is this node's turn to look for a setting that the cluster lacks
+     */
+    void attend(Map<String, String> settings, FeatureLevel level, boolean offers) {
+        String mark = settings.get(markSetting(place));
+        boolean settled =
+                mark == null ? !offers && address.equals(settings.get(addressSetting(place))) : mark.equals(provedMark);
+        if (!proved || keySuspect || !fault.isEmpty() || !settled) {
+            if (++probes == SILENT_PROBES_FOR_OUTAGE) {
+                changed.run();
+            }
+            feed.read(0, 1, rows -> onPage(rows, settings, level), _ -> onFailure());
+        }
+    }
+
+    private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings, FeatureLevel level) {
+        String mark = settings.get(markSetting(place));
+        String first;
+        try {
+            first = rows.hasNext() ? rows.next().movement().id() : "";
+        } catch (MalformedException _) {
+            // A feed that can't be read gives no mark, and must not stop payments for that.
+            if (mark != null) {
+                onFailure();
+                return;
+            }
+            first = "";
+        }
+        answers++;
+        keySuspect = false;
+        if (mark == null) {
+            judgeByAddress(first, settings, level);
+        } else if (first.equals(mark) || clusterSettings.mayStartEmpty()) {
+            provedMark = mark;
+            conclude("");
+        } else {
+            conclude("--gateway %s has another settlement feed than the cluster's gateway; it could move money twice"
+                    .formatted(address));
+        }
+    }
+
+    private void judgeByAddress(String first, Map<String, String> settings, FeatureLevel level) {
+        String answeredAt = settings.get(addressSetting(place));
+        String expected = answeredAt == null ? clusterSettings.founded(settings).get(place) : answeredAt;
+        if (!address.equals(expected)) {
+            // An older node records no address, so it may be using the founder's.
+            if (answeredAt == null && answers >= ANSWERS_BEFORE_CLAIM && level.atLeast(FeatureLevel.V0_3)) {
+                configure.accept(addressSetting(place), address);
+            }
+            conclude("no payment has settled at %s yet, so nothing shows that --gateway %s is the same gateway"
+                    .formatted(expected, address));
+            return;
+        }
+        if (!first.isEmpty()) {
+            configure.accept(markSetting(place), first);
+        } else if (answeredAt == null) {
+            configure.accept(addressSetting(place), address);
+        }
+        conclude("");
+    }
+
+    private void conclude(String found) {
+        fault = found;
+        proved = found.isEmpty();
+        changed.run();
+    }
+
+    private void onFailure() {
+        if (lastStatus == 401) {
+            fault = "the gateway at " + address + " refuses TPAY_GATEWAY_KEY";
+        } else {
+            failures++;
+        }
+        changed.run();
+    }
+
+    static String markSetting(int place) {
+        return "gateway-mark/" + place;
+    }
+
+    private static String addressSetting(int place) {
+        return "gateway-answered-at/" + place;
+    }
+}

@@ -1,0 +1,118 @@
+package pay.tessaly.engine.gateway;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Locale;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The fields of a gateway's operation that matter here. */
+public record GatewayOperation(
+        String id, String type, String reference, String status, String currency, long amount, String parent) {
+    private static final int MAX_ID_CHARS = 32;
+
+    /** The operation in a callback. */
+    public static GatewayOperation ofCallback(byte[] body) {
+        try (JsonParser parser = Json.field(body, "operation", JsonToken.START_OBJECT)) {
+            return read(parser);
+        }
+    }
+
+    static GatewayOperation read(JsonParser parser) {
+        String id = "";
+        String type = "";
+        String reference = "";
+        String status = "";
+        String currency = "";
+        long amount = -1;
+        String parent = "";
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            switch (name) {
+                case "id" -> id = parser.getValueAsString("");
+                case "type" -> type = parser.getValueAsString("");
+                case "reference" -> reference = parser.getValueAsString("");
+                case "status" -> status = parser.getValueAsString("");
+                case "currency" -> currency = parser.getValueAsString("");
+                case "amount" -> amount = parser.getValueAsLong(-1);
+                case "parent" -> parent = parser.getValueAsString("");
+                default -> parser.skipChildren();
+            }
+        }
+        return new GatewayOperation(checkedId(id), type, reference, status, currency, amount, parent);
+    }
+
+    private static String checkedId(String id) {
+        if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
+            throw new MalformedException("an operation needs an id of 1 to 32 characters");
+        }
+        return id;
+    }
+
+    /** The gateway's name for the type of a call's operation. */
+    static String typeOf(OperationRef.Kind kind) {
+        return switch (kind) {
+            case AUTHORIZATION -> "authorization";
+            case CAPTURE -> "capture";
+            case VOID -> "void";
+            case REVERSAL, REFUND -> "refund";
+            case PAYOUT -> "payout";
+        };
+    }
+
+    /** Whether it is of a type that a call makes. */
+    boolean wasAskedFor() {
+        return OperationRef.Kind.ALL.stream().anyMatch(kind -> typeOf(kind).equals(type));
+    }
+
+    /**
+     * Stands for its type, reference, amount, currency and parent, so that a call need keep nothing else while it waits
+     * for its answer. Two that differ in any of these collide once in 2^64. Nodes exchange it, so it can never change.
+     */
+    public long fingerprint() {
+        return fingerprint(type, reference, amount, currency.toUpperCase(Locale.ROOT), parent);
+    }
+
+    /** That of the operation which this call makes. */
+    static long fingerprint(GatewayCall call, String reference) {
+        OperationRef.Kind kind = call.ref().kind();
+        return fingerprint(
+                typeOf(kind),
+                reference,
+                kind == OperationRef.Kind.VOID ? 0 : call.amount(),
+                call.currency(),
+                kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
+    }
+
+    private static long fingerprint(String type, String reference, long amount, String currency, String parent) {
+        return mix(mix(mix(mix(HashCommon.mix(amount), type), reference), currency), parent);
+    }
+
+    private static long mix(long hash, String text) {
+        long mixed = HashCommon.mix(hash + text.length());
+        for (int i = 0; i < text.length(); i++) {
+            mixed = HashCommon.mix(mixed ^ text.charAt(i));
+        }
+        return mixed;
+    }
+
+    /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */
+    public boolean isLateFact() {
+        return type.equals("chargeback") || type.equals("chargeback_reversal") || type.equals("payout_return");
+    }
+
+    /** What it shows of the operation that has its reference. A late fact proves that its parent succeeded. */
+    public GatewayResult gatewayResult() {
+        if (isLateFact()) {
+            return new GatewayResult.Decided(true, checkedId(parent));
+        }
+        return switch (status) {
+            case "succeeded" -> new GatewayResult.Decided(true, id);
+            case "declined" -> new GatewayResult.Decided(false, id);
+            default -> new GatewayResult.Pending(id);
+        };
+    }
+}

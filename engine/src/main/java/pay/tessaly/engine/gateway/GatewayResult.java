@@ -1,0 +1,58 @@
+package pay.tessaly.engine.gateway;
+
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/** What one exchange with the gateway showed of an operation. */
+public sealed interface GatewayResult {
+    record Decided(boolean succeeded, String operation) implements GatewayResult {
+        public Outcome toOutcome(OperationRef ref) {
+            return new Outcome(ref, succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED, operation);
+        }
+    }
+
+    record Pending(String operation) implements GatewayResult {}
+
+    /**
+     * The gateway is over its capacity, and this request had no effect.
+     *
+     * @param retryAfterMs how long it asks to be left alone, or 0
+     */
+    record Throttled(long retryAfterMs) implements GatewayResult {}
+
+    /** None of these means that the operation failed. */
+    enum Nothing implements GatewayResult {
+        /** A search found none. A request that is held up may still make one. */
+        NOT_FOUND,
+        /** The key gives only an error from now on. The operation exists already, or never will while the key is remembered. */
+        KEY_SPOILED,
+        /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
+        REJECTED,
+        /** A look-up found only an operation with other terms, as when an id that a restore forgot is used anew. */
+        REFERENCE_TAKEN,
+        /** The answer shows another call's operation. It says nothing of this one. */
+        MISMATCH,
+        /** An earlier request with this key is still running, as one of the last leader's may be. */
+        STILL_RUNNING,
+        /** No answer, or one that says nothing. */
+        NO_ANSWER
+    }
+
+    default boolean isOperation() {
+        return this instanceof Decided || this instanceof Pending;
+    }
+
+    default Meters.CallResult result() {
+        return switch (this) {
+            case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;
+            case Pending _ -> Meters.CallResult.PENDING;
+            case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
+            case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
+            case Nothing.REJECTED -> Meters.CallResult.REJECTED;
+            case Throttled _ -> Meters.CallResult.THROTTLED;
+            case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;
+            case Nothing.STILL_RUNNING, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
+        };
+    }
+}

@@ -1,0 +1,198 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.admission.CallCounts;
+import pay.tessaly.engine.admission.CallCounts.State;
+import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.metrics.Metric;
+import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * All of one reactor's gateway calls pass here. It sends each at once or queues it for the node's {@link GatewayCapacity}, and
+ * tells that what became of them.
+ */
+public final class GatewayScheduler {
+    /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
+    public static final long MIN_KEY_TTL_MS = 40_000;
+
+    /** The reactors take a lock once in this time, and not once a call. */
+    private static final long REPORT_MS = 20;
+
+    private final Loop loop;
+    private final Gateway gateway;
+    private final GatewayCapacity capacity;
+    private final CallTimeouts timeouts;
+    private final Meters meters;
+    private final Set<InFlightCall> unknown = new HashSet<>();
+    private final Set<InFlightCall> polled = new HashSet<>();
+    private CallCounts counts = new CallCounts();
+    private boolean reportDue;
+    private long safeWindowMs;
+    private int open;
+    private long authorized;
+    private long declined;
+
+    /** @param timeouts those that {@code gateway} uses */
+    public GatewayScheduler(
+            Loop loop,
+            Gateway gateway,
+            GatewayCapacity capacity,
+            CallTimeouts timeouts,
+            LongSupplier agreedKeyTtlMs,
+            Meters meters) {
+        this.loop = loop;
+        this.gateway = gateway;
+        this.capacity = capacity;
+        this.timeouts = timeouts;
+        this.meters = meters;
+        meters.watch(this::measure);
+        safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong());
+        loop.every(1000, () -> safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong()));
+    }
+
+    public Meters meters() {
+        return meters;
+    }
+
+    public Gateway gateway() {
+        return gateway;
+    }
+
+    public GatewayCapacity capacity() {
+        return capacity;
+    }
+
+    private void measure(Readings readings) {
+        long wallMs = loop.wallMs();
+        readings.add(Metric.OPEN_GATEWAY_CALLS, open);
+        readings.add(Metric.UNKNOWN_OUTCOMES, unknown.size());
+        readings.add(
+                Metric.UNKNOWN_OUTCOME_AGE,
+                unknown.stream()
+                        .mapToLong(each -> wallMs - each.call().sinceMs())
+                        .reduce(0, Math::max));
+        long[] oldestMs = new long[OperationRef.Kind.ALL.size()];
+        for (InFlightCall each : polled) {
+            int kind = each.kind.ordinal();
+            oldestMs[kind] = Math.max(oldestMs[kind], wallMs - each.call().sinceMs());
+        }
+        OperationRef.Kind.ALL.forEach(
+                kind -> readings.add(Metric.PENDING_OPERATION_AGE, oldestMs[kind.ordinal()], Json.name(kind)));
+        readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded");
+        readings.add(Metric.AUTHORIZATIONS, declined, "declined");
+    }
+
+    long safeWindowMs() {
+        return safeWindowMs;
+    }
+
+    void enqueue(InFlightCall inFlightCall) {
+        Priority priority = inFlightCall.priority();
+        if (capacity.mustQueue(priority)) {
+            capacity.enqueue(priority, loop, () -> send(inFlightCall));
+        } else {
+            send(inFlightCall);
+        }
+    }
+
+    private void send(InFlightCall inFlightCall) {
+        if (inFlightCall.proceed()) {
+            counts().sent();
+        } else {
+            counts().unsent();
+        }
+    }
+
+    /** @param first whether it answers the call's first request */
+    void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
+        long tookMs = loop.nowMs() - askedMs;
+        meters.called(gatewayResult.result(), tookMs);
+        timeouts.ended(inFlightCall.kind, askedMs);
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            counts().refused();
+        } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
+            timeouts.unanswered(inFlightCall.kind, tookMs);
+            move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
+        } else if (gatewayResult == GatewayResult.Nothing.STILL_RUNNING) {
+            if (inFlightCall.state == State.OVERDUE) {
+                timeouts.outlasted(inFlightCall.kind);
+            }
+            move(inFlightCall, State.WAITING);
+        } else {
+            timeouts.answered(inFlightCall.kind, tookMs, first);
+            counts().answered(tookMs);
+            if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
+                move(inFlightCall, State.WAITING);
+            } else if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
+                authorized += decided.succeeded() ? 1 : 0;
+                declined += decided.succeeded() ? 0 : 1;
+            }
+        }
+    }
+
+    /** For a request that belongs to no open call, and that its maker paces. */
+    void observeUnqueued(GatewayResult gatewayResult, long askedMs) {
+        meters.called(gatewayResult.result(), loop.nowMs() - askedMs);
+        counts().sent();
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            counts().refused();
+        }
+    }
+
+    private void move(InFlightCall inFlightCall, State to) {
+        if (!inFlightCall.isOver()) {
+            counts().moved(Priority.of(inFlightCall.kind), inFlightCall.state, to);
+            inFlightCall.state = to;
+        }
+    }
+
+    void opened(InFlightCall inFlightCall) {
+        open++;
+        counts().opened(Priority.of(inFlightCall.kind));
+        if (inFlightCall.isPending()) {
+            move(inFlightCall, State.WAITING);
+        }
+    }
+
+    void becameUnknown(InFlightCall inFlightCall) {
+        unknown.add(inFlightCall);
+        meters.log().unknown(inFlightCall.call().ref());
+    }
+
+    void stayedPending(InFlightCall inFlightCall) {
+        polled.add(inFlightCall);
+    }
+
+    void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
+        open--;
+        counts().closed(Priority.of(inFlightCall.kind), inFlightCall.state, settled);
+        if (wasUnknown) {
+            unknown.remove(inFlightCall);
+        }
+        if (inFlightCall.isPending()) {
+            polled.remove(inFlightCall);
+        }
+    }
+
+    /** They are reported soon. */
+    private CallCounts counts() {
+        if (!reportDue) {
+            reportDue = true;
+            loop.schedule(REPORT_MS, this::report);
+        }
+        return counts;
+    }
+
+    private void report() {
+        reportDue = false;
+        capacity.report(counts, loop.nowMs());
+        counts = new CallCounts();
+    }
+}

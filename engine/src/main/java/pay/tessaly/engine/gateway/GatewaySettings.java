@@ -1,0 +1,57 @@
+package pay.tessaly.engine.gateway;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.ClusterSettings;
+
+/**
+ * What one node is told about the gateways, beside what the cluster's settings hold. A payment's gateway is chosen by
+ * its place in the list. A key that is replayed at another gateway, or after its time, moves money again.
+ *
+ * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which forgets its feed when it is killed
+ */
+public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) implements ClusterSettings {
+    static final String KEY_TTL = "gateway-key-ttl-ms";
+    private static final String ADDRESSES = "gateways";
+
+    public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
+        return new GatewaySettings(
+                urls.stream()
+                        .map(url -> url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort()))
+                        .toList(),
+                keyTtlMs,
+                mayStartEmpty);
+    }
+
+    @Override
+    public Map<String, String> settings() {
+        return Map.of(ADDRESSES, String.join(",", addresses), KEY_TTL, Long.toString(keyTtlMs));
+    }
+
+    @Override
+    public void check(Map<String, String> clusterSettings) {
+        List<String> founded = founded(clusterSettings);
+        boolean matches = founded.size() == addresses.size()
+                && IntStream.range(0, founded.size())
+                        .allMatch(place -> addresses.get(place).equals(founded.get(place))
+                                || !founded.contains(addresses.get(place)));
+        if (!matches) {
+            throw new IllegalArgumentException(
+                    "--gateway is %s, but the cluster was founded with %s; another number or order could move money twice"
+                            .formatted(String.join(",", addresses), String.join(",", founded)));
+        }
+    }
+
+    List<String> founded(Map<String, String> clusterSettings) {
+        String founded = clusterSettings.get(ADDRESSES);
+        return founded == null ? addresses : List.of(founded.split(","));
+    }
+
+    /** The cluster keeps the shortest that any node was given, since too short a time only costs searches. */
+    public static long agreedKeyTtlMs(long ownMs, Map<String, String> clusterSettings) {
+        String agreed = clusterSettings.get(KEY_TTL);
+        return agreed == null ? ownMs : Math.min(ownMs, Long.parseLong(agreed));
+    }
+}

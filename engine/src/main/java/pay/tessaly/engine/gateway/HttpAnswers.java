@@ -1,0 +1,88 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Reads the bodies of {@link HttpGateway}'s answers. A faulty proxy can hand over another call's, so an operation
+ * counts only if it has the {@link GatewayOperation#fingerprint} of the call that asked.
+ */
+final class HttpAnswers {
+    private static final long MAX_RETRY_AFTER_S = 3600;
+
+    private HttpAnswers() {}
+
+    static GatewayOperation operation(byte[] body) {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            parser.nextToken();
+            return GatewayOperation.read(parser);
+        }
+    }
+
+    static List<GatewayOperation> operations(byte[] body, String field) {
+        try (JsonParser parser = Json.field(body, field, JsonToken.START_ARRAY)) {
+            List<GatewayOperation> found = new ArrayList<>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                found.add(GatewayOperation.read(parser));
+            }
+            return found;
+        }
+    }
+
+    static GatewayResult match(GatewayOperation operation, long fingerprint) {
+        return operation.fingerprint() == fingerprint ? operation.gatewayResult() : GatewayResult.Nothing.MISMATCH;
+    }
+
+    /**
+     * What a list of operations shows of one call. Its attempts may share their reference, so there can be several: then
+     * a success counts before a pending one and that before a decline, and a later key's before an earlier one's.
+     */
+    static GatewayResult pick(List<GatewayOperation> found, String reference, long fingerprint) {
+        GatewayResult best = GatewayResult.Nothing.NOT_FOUND;
+        for (GatewayOperation operation : found) {
+            if (!operation.reference().equals(reference)) {
+                return GatewayResult.Nothing.MISMATCH;
+            }
+            GatewayResult next;
+            if (operation.fingerprint() == fingerprint) {
+                next = operation.gatewayResult();
+            } else if (!operation.wasAskedFor() && !operation.parent().isEmpty()) {
+                // It carries its parent's reference. Reading the parent shows whether that is the call's.
+                next = new GatewayResult.Pending(operation.parent());
+            } else {
+                next = GatewayResult.Nothing.REFERENCE_TAKEN;
+            }
+            best = rank(next) >= rank(best) ? next : best;
+        }
+        return best;
+    }
+
+    private static int rank(GatewayResult gatewayResult) {
+        return switch (gatewayResult) {
+            case GatewayResult.Decided decided -> decided.succeeded() ? 4 : 2;
+            case GatewayResult.Pending _ -> 3;
+            default -> gatewayResult == GatewayResult.Nothing.NOT_FOUND ? 0 : 1;
+        };
+    }
+
+    /** Any other 500 is a proxy's, and nothing is stored under the key. */
+    static boolean isGatewaysOwnError(byte[] body) {
+        try {
+            return Json.MAPPER.readTree(body).path("code").asString("").equals("internal_error");
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+
+    /** 0 unless the header gives seconds. */
+    static long retryAfterMs(@Nullable String header) {
+        return header != null && header.matches("[0-9]{1,9}")
+                ? 1000 * Math.min(Long.parseLong(header), MAX_RETRY_AFTER_S)
+                : 0;
+    }
+}

@@ -1,0 +1,266 @@
+package pay.tessaly.engine.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+
+/** The adapter for the gateway protocol that the simulator speaks. */
+public final class HttpGateway implements Gateway {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
+    private static final GatewayProfile PROFILE = new GatewayProfile(30_000, 2000, true, true);
+    private static final long LOG_EVERY_NS = 5_000_000_000L;
+
+    /** An HTTP client for one of the gateway's addresses. */
+    @FunctionalInterface
+    public interface Endpoint {
+        void send(Request request, long timeoutMs, Consumer<Response> then);
+
+        /** The gateway has answered a request with 401. */
+        default void keyRefused() {}
+    }
+
+    private final List<Endpoint> endpoints;
+    private final String authorization;
+    private final References references;
+    private final CallTimeouts timeouts;
+    private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
+
+    /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
+    public HttpGateway(List<Endpoint> endpoints, String key, References references, CallTimeouts timeouts) {
+        this.timeouts = timeouts;
+        this.endpoints = endpoints;
+        this.authorization = "Bearer " + key;
+        this.references = references;
+    }
+
+    @Override
+    public GatewayProfile profile() {
+        return PROFILE;
+    }
+
+    @Override
+    public int placeOf(OperationRef ref) {
+        return endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size());
+    }
+
+    @Override
+    public long fingerprint(GatewayCall call) {
+        return GatewayOperation.fingerprint(call, references.reference(call.ref()));
+    }
+
+    @Override
+    public void send(GatewayCall call, Consumer<GatewayResult> then) {
+        OperationRef ref = call.ref();
+        String reference = references.reference(ref);
+        String path = switch (ref.kind()) {
+            case AUTHORIZATION -> "/v1/authorizations";
+            case CAPTURE -> "/v1/captures";
+            case VOID -> "/v1/voids";
+            case REVERSAL, REFUND -> "/v1/refunds";
+            case PAYOUT -> "/v1/payouts";
+        };
+        Headers headers = Headers.of(
+                "authorization",
+                authorization,
+                "content-type",
+                "application/json",
+                "idempotency-key",
+                References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt()));
+        byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
+        long expected = GatewayOperation.fingerprint(call, reference);
+        exchange(
+                ref,
+                new Request("POST", path, headers, body),
+                answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
+                then);
+    }
+
+    private static void writeFields(GatewayCall call, JsonGenerator json) {
+        OperationRef ref = call.ref();
+        if (ref.kind() != OperationRef.Kind.VOID) {
+            json.writeNumberProperty("amount", call.amount());
+        }
+        switch (ref.kind()) {
+            case AUTHORIZATION ->
+                label(
+                        "checkout",
+                        ref.owner(),
+                        json.writeStringProperty("currency", call.currency())
+                                .writeStringProperty("payment_method", call.subject()));
+            case CAPTURE -> label("seller", ref.part(), json.writeStringProperty("authorization", call.subject()));
+            case VOID -> label("reason", call.reason(), json.writeStringProperty("authorization", call.subject()));
+            case REVERSAL -> label("reason", call.reason(), json.writeStringProperty("capture", call.subject()));
+            case REFUND -> label("refund", ref.part(), json.writeStringProperty("capture", call.subject()));
+            case PAYOUT ->
+                label(
+                        "payout",
+                        ref.part(),
+                        json.writeStringProperty("currency", call.currency())
+                                .writeStringProperty("destination", ref.owner()));
+        }
+    }
+
+    private static void label(String name, String value, JsonGenerator json) {
+        json.writeObjectPropertyStart("metadata")
+                .writeStringProperty(name, value)
+                .writeEndObject();
+    }
+
+    @Override
+    public void search(GatewayCall call, Consumer<GatewayResult> then) {
+        find(call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
+    }
+
+    @Override
+    public void lookUp(GatewayCall call, Consumer<GatewayResult> then) {
+        if (PROFILE.needsSearch(call.ref().kind())) {
+            search(call, then);
+        } else {
+            get(call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
+        }
+    }
+
+    private GatewayResult pickCapture(GatewayCall call, byte[] authorization) {
+        if (!HttpAnswers.operation(authorization).id().equals(call.subject())) {
+            return GatewayResult.Nothing.MISMATCH;
+        }
+        String reference = references.reference(call.ref());
+        return pick(
+                call,
+                HttpAnswers.operations(authorization, "captures").stream()
+                        .filter(capture -> capture.reference().equals(reference))
+                        .toList());
+    }
+
+    private GatewayResult pick(GatewayCall call, List<GatewayOperation> found) {
+        return HttpAnswers.pick(found, references.reference(call.ref()), fingerprint(call));
+    }
+
+    @Override
+    public void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
+        List<String> succeeded = new ArrayList<>();
+        Function<byte[], GatewayResult> reader = body -> {
+            List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
+            for (GatewayOperation each : found) {
+                if (HttpAnswers.match(each, fingerprint(call)) instanceof GatewayResult.Decided decided
+                        && decided.succeeded()) {
+                    succeeded.add(each.id());
+                }
+            }
+            return pick(call, found);
+        };
+        find(call.ref(), reader, gatewayResult -> then.accept(gatewayResult, succeeded));
+    }
+
+    @Override
+    public void searchAny(OperationRef ref, BiConsumer<GatewayResult, String> then) {
+        String[] reason = {""};
+        Function<byte[], GatewayResult> reader = body -> {
+            reason[0] = Json.MAPPER
+                    .readTree(body)
+                    .at("/operations/0/metadata/reason")
+                    .asString("");
+            List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
+            long anyTerms = found.stream()
+                    .filter(each -> each.type().equals(GatewayOperation.typeOf(ref.kind())))
+                    .mapToLong(GatewayOperation::fingerprint)
+                    .findFirst()
+                    .orElse(0);
+            return HttpAnswers.pick(found, references.reference(ref), anyTerms);
+        };
+        find(ref, reader, gatewayResult -> then.accept(gatewayResult, reason[0]));
+    }
+
+    private void find(OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        get(ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
+    }
+
+    @Override
+    public void read(GatewayCall call, String operation, Consumer<GatewayResult> then) {
+        long expected = fingerprint(call);
+        Function<byte[], GatewayResult> reader = body -> {
+            GatewayOperation found = HttpAnswers.operation(body);
+            return found.id().equals(operation) ? HttpAnswers.match(found, expected) : GatewayResult.Nothing.MISMATCH;
+        };
+        get(call.ref(), pathOf(operation), reader, then);
+    }
+
+    /** In a path, a plus is no space. */
+    private static String pathOf(String operation) {
+        return "/v1/operations/" + URLEncoder.encode(operation, UTF_8).replace("+", "%20");
+    }
+
+    private void get(
+            OperationRef ref, String target, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        exchange(ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
+    }
+
+    private void exchange(
+            OperationRef ref, Request request, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        Endpoint endpoint = endpoints.get(placeOf(ref));
+        // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
+        String method = request.method();
+        OperationRef.Kind kind = ref.kind();
+        endpoint.send(request, timeouts.nextMs(ref.kind()), response -> {
+            if (response.status() == 401) {
+                endpoint.keyRefused();
+            }
+            then.accept(interpret(kind, method, response, reader));
+        });
+    }
+
+    private GatewayResult interpret(
+            OperationRef.Kind kind, String method, Response response, Function<byte[], GatewayResult> reader) {
+        try {
+            return switch (response.status()) {
+                case 200, 202 -> reader.apply(response.body());
+                case 409 -> GatewayResult.Nothing.STILL_RUNNING;
+                case 429, 503 ->
+                    new GatewayResult.Throttled(
+                            HttpAnswers.retryAfterMs(response.headers().get("retry-after")));
+                case 500 ->
+                    method.equals("POST") && HttpAnswers.isGatewaysOwnError(response.body())
+                            ? GatewayResult.Nothing.KEY_SPOILED
+                            : GatewayResult.Nothing.NO_ANSWER;
+                case 400, 404, 422 -> {
+                    complain(kind, method, "status " + response.status());
+                    yield GatewayResult.Nothing.REJECTED;
+                }
+                case 401 -> complain(kind, method, "status 401");
+                default -> GatewayResult.Nothing.NO_ANSWER;
+            };
+        } catch (JacksonException | MalformedException _) {
+            return complain(kind, method, "a body that isn't an operation");
+        }
+    }
+
+    /** The body isn't logged, since it may repeat the payment method. */
+    private GatewayResult complain(OperationRef.Kind kind, String method, String what) {
+        if (System.nanoTime() - loggedAtNs >= LOG_EVERY_NS) {
+            loggedAtNs = System.nanoTime();
+            LOG.warn(
+                    "the gateway answered a {} for one {} with {}; check --gateway and TPAY_GATEWAY_KEY",
+                    method,
+                    Json.name(kind),
+                    what);
+        }
+        return GatewayResult.Nothing.NO_ANSWER;
+    }
+}

@@ -1,0 +1,338 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.admission.CallCounts;
+import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.gateway.CallProgress.Activity;
+import pay.tessaly.engine.gateway.CallProgress.Doubt;
+import pay.tessaly.engine.metrics.Meters.CallResult;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
+ * and from then on {@link CallSafety} says what may be sent and what is proved.
+ */
+final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
+    private static final long LEASE_WAIT_MS = 25;
+    private static final long FIRST_PAUSE_MS = 200;
+    private static final long MAX_PAUSE_MS = 4000;
+
+    /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
+    private static final long MAX_RETRY_AFTER_MS = 5000;
+
+    private final CallDispatcher dispatcher;
+
+    CaptureGatherer.@Nullable Group group;
+    CallCounts.State state = CallCounts.State.ACTIVE;
+
+    /** Null until something has gone wrong, unless another may have used the key. */
+    private @Nullable CallSafety safety;
+
+    /** A reversal's decline, which is reported after one more search. */
+    private GatewayResult.@Nullable Decided decline;
+
+    private @Nullable String pending;
+    private int pendingAnswers;
+    private int pauses;
+    private boolean unknown;
+    private boolean over;
+
+    private Activity activity = Activity.QUEUED;
+    private @Nullable CallResult lastResult;
+    private int requests;
+    private long pauseEndMs;
+
+    /** When the latest request was made. There is never more than one under way. */
+    private long askedMs;
+
+    /** @param ageMs at least as long as has passed since another could first use the key */
+    InFlightCall(CallDispatcher dispatcher, GatewayCall call, CallSafety.Origin origin, long ageMs) {
+        super(call, dispatcher.scratch());
+        this.dispatcher = dispatcher;
+        if (origin != CallSafety.Origin.NOBODY) {
+            // Any earlier leader has stopped sending by now.
+            safety = newSafety(dispatcher.loop().nowMs(), ageMs, origin);
+            pendingAnswers = PollSchedule.inheritedPendingAnswers(kind, ageMs(call));
+        }
+        dispatcher.scheduler().opened(this);
+    }
+
+    private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
+        GatewayScheduler scheduler = dispatcher.scheduler();
+        return new CallSafety(
+                scheduler.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + scheduler.safeWindowMs(), origin);
+    }
+
+    /** Without one, the latest request was the key's first use, if there has been any. */
+    private CallSafety safety() {
+        if (safety == null) {
+            safety = newSafety(requests == 0 ? dispatcher.loop().nowMs() : askedMs, 0, CallSafety.Origin.NOBODY)
+                    .firstUsed();
+        }
+        return safety;
+    }
+
+    private long ageMs(GatewayCall call) {
+        return dispatcher.loop().wallMs() - call.sinceMs();
+    }
+
+    Priority priority() {
+        return PollSchedule.priority(kind, pendingAnswers);
+    }
+
+    /** Whether the gateway is thought to have the operation, and to be deciding it. */
+    boolean isPending() {
+        return pendingAnswers > 0;
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void startAfter(long delayMs) {
+        if (over) {
+            return;
+        }
+        if (delayMs == 0) {
+            activity = Activity.QUEUED;
+            dispatcher.scheduler().enqueue(this);
+        } else {
+            activity = Activity.PAUSED;
+            pauseEndMs = dispatcher.pauses().add(this, delayMs);
+        }
+    }
+
+    /** Safe at any time: pauses only spare the gateway, and {@link #proceed} alone decides what may be sent. */
+    void hurry() {
+        if (activity == Activity.PAUSED) {
+            dispatcher.pauses().remove(this, pauseEndMs);
+            startAfter(0);
+        }
+    }
+
+    CallProgress progress() {
+        long leftMs = activity == Activity.PAUSED
+                ? Math.max(0, pauseEndMs - dispatcher.loop().nowMs())
+                : 0;
+        Doubt doubt = safety != null && pending == null ? safety.doubt() : Doubt.NONE;
+        return new CallProgress(
+                ref(),
+                activity,
+                requests,
+                lastResult,
+                unknown && doubt == Doubt.NONE ? Doubt.NO_OUTCOME : doubt,
+                leftMs);
+    }
+
+    /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
+    boolean proceed() {
+        if (over) {
+            return false;
+        }
+        if (!dispatcher.leader().holdsLease()) {
+            requeueAfter(LEASE_WAIT_MS);
+            return false;
+        }
+        GatewayCall call = call();
+        if (dispatcher.waitsForVoid(call.ref())) {
+            requeueAfter(FIRST_PAUSE_MS);
+            return false;
+        }
+        Gateway gateway = dispatcher.scheduler().gateway();
+        askedMs = dispatcher.loop().nowMs();
+        requests++;
+        if (decline != null) {
+            activity = Activity.SEARCHING;
+            searchForEarlierReversal(call, decline);
+        } else if (pending != null) {
+            activity = Activity.POLLING;
+            gateway.read(call, pending, this);
+        } else if (safety == null || safety.trySend(askedMs)) {
+            activity = Activity.SENDING;
+            gateway.send(call, this);
+        } else {
+            activity = Activity.SEARCHING;
+            GatewayCall canary = safety.canary(dispatcher.canary(), call.ref(), askedMs);
+            if (canary == null) {
+                gateway.lookUp(call, this);
+            } else {
+                gateway.search(canary, this::onCanary);
+            }
+        }
+        return true;
+    }
+
+    /** It shows as queued meanwhile, since this is no pause that a re-drive could end. */
+    private void requeueAfter(long delayMs) {
+        dispatcher.loop().schedule(delayMs, () -> dispatcher.scheduler().enqueue(this));
+    }
+
+    private void onCanary(GatewayResult gatewayResult) {
+        dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+        if (safety().onCanary(gatewayResult)) {
+            startAfter(0);
+        } else {
+            retry(0);
+        }
+    }
+
+    @Override
+    public void accept(GatewayResult gatewayResult) {
+        dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+        lastResult = over ? lastResult : gatewayResult.result();
+        Activity answered = activity;
+        // Whatever doesn't end in a report goes on to pause or queue.
+        activity = Activity.SAVING;
+        switch (gatewayResult) {
+            case GatewayResult.Decided decided -> onDecided(decided);
+            case GatewayResult.Pending(String operation) -> onPending(operation);
+            case GatewayResult.Throttled _, GatewayResult.Nothing _ -> onNoOperation(gatewayResult, answered);
+        }
+    }
+
+    private void onDecided(GatewayResult.Decided decided) {
+        if (decided.succeeded() && dispatcher.canary().wantsSample(askedMs)) {
+            dispatcher.canary().add(call(), dispatcher.loop().nowMs());
+        }
+        if (!decided.succeeded() && kind == OperationRef.Kind.REVERSAL) {
+            decline = decided;
+            startAfter(0);
+        } else {
+            dispatcher.report(this, decided.toOutcome(ref()));
+        }
+    }
+
+    /**
+     * If an attempt gave the money back unseen, every later one is declined. So each decline searches for one attempt so
+     * far: the 1st, the 1st and 2nd, the 1st to 4th and so on, which comes back to each for as long as it takes.
+     */
+    private void searchForEarlierReversal(GatewayCall call, GatewayResult.Decided declined) {
+        OperationRef ref = call.ref();
+        int attempt = ref.attempt() - Integer.highestOneBit(ref.attempt()) + 1;
+        var earlier = new GatewayCall(
+                new OperationRef(kind, ref.owner(), ref.part(), attempt),
+                call.sinceMs(),
+                call.amount(),
+                call.currency(),
+                call.subject(),
+                call.reason());
+        dispatcher.scheduler().gateway().search(earlier, gatewayResult -> {
+            dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+            activity = Activity.SAVING;
+            GatewayResult.Decided found =
+                    gatewayResult instanceof GatewayResult.Decided made && made.succeeded() ? made : declined;
+            dispatcher.report(this, found.toOutcome(ref));
+        });
+    }
+
+    private void onNoOperation(GatewayResult gatewayResult, Activity answered) {
+        if (over) {
+            return;
+        }
+        if (gatewayResult.result() == CallResult.MISMATCH) {
+            dispatcher.scheduler().meters().log().mismatch(ref());
+        }
+        long nowMs = dispatcher.loop().nowMs();
+        if (answered == Activity.SENDING) {
+            safety().onSent(gatewayResult, nowMs);
+        } else if (answered == Activity.SEARCHING) {
+            Outcome.Result proved = safety().onLookedUp(
+                            gatewayResult,
+                            askedMs,
+                            nowMs,
+                            dispatcher.scheduler().safeWindowMs());
+            if (proved != null) {
+                dispatcher.report(this, new Outcome(ref(), proved, ""));
+                return;
+            }
+        }
+        if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
+            retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
+        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && !safety().hasStoppedSending()) {
+            pendingAnswers = pending == null ? 0 : pendingAnswers;
+            startAfter(0);
+        } else {
+            markUnknown();
+            retry(0);
+        }
+    }
+
+    /** Whether nobody has used its key: it was opened in this term as leader, and has made no request. */
+    boolean isUntouched() {
+        return !over && safety == null && requests == 0;
+    }
+
+    /** Returns false if the gateway has the operation, which then only the gateway can decide. */
+    boolean failByOperator() {
+        if (lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH) {
+            // If it was pending, the gateway no longer shows it.
+            pending = null;
+        }
+        if (pending == null) {
+            safety().failByOperator();
+        }
+        return pending == null;
+    }
+
+    /** Whether a callback's operation is this call's. */
+    boolean isOwn(String operation, long fingerprint) {
+        return (pending == null || pending.equals(operation))
+                && dispatcher.scheduler().gateway().fingerprint(call()) == fingerprint;
+    }
+
+    /** Its siblings' successes wait for its callback, but not beyond the first poll. */
+    private void onPending(String operation) {
+        pending = operation;
+        if (over) {
+            return;
+        }
+        if (pendingAnswers++ > 0) {
+            dispatcher.scheduler().stayedPending(this);
+        }
+        if (pauses++ > 0) {
+            dispatcher.gatherer().release(this);
+        }
+        long pauseMs = PollSchedule.pauseMs(kind, ageMs(call()));
+        startAfter(pauseMs + dispatcher.loop().random().nextLong(pauseMs / 8));
+    }
+
+    private void retry(long atLeastMs) {
+        if (!over) {
+            dispatcher.gatherer().release(this);
+            startAfter(atLeastMs + pauseMs(pauses++, dispatcher.loop().random()));
+        }
+    }
+
+    static long pauseMs(int pausesBefore, RandomGenerator random) {
+        long ceilingMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS << Math.min(pausesBefore, Byte.SIZE));
+        return random.nextLong(ceilingMs / 2, ceilingMs);
+    }
+
+    private void markUnknown() {
+        if (!unknown && !over) {
+            unknown = true;
+            dispatcher.scheduler().becameUnknown(this);
+        }
+    }
+
+    /** It is known to have succeeded, perhaps by a callback, and now only waits to be committed. */
+    void succeed() {
+        lastResult = CallResult.SUCCEEDED;
+        end(true);
+    }
+
+    void end(boolean settled) {
+        if (!over) {
+            over = true;
+            if (activity == Activity.PAUSED) {
+                dispatcher.pauses().remove(this, pauseEndMs);
+            }
+            activity = Activity.SAVING;
+            dispatcher.scheduler().closed(this, settled, unknown);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaStateMachine;
+import pay.tessaly.money.saga.Step;
+
+/**
+ * An operator's word on a stuck call, which its shard's leader acts on. It is repeated until the call is settled, so
+ * the leader need save nothing but the outcome.
+ *
+ * @param ref its attempt is 0 for whichever is the latest
+ * @param operation the gateway's id of the call's operation, or empty to say that there is none
+ */
+public record ManualSettlement(OperationRef ref, String operation) implements Encodable {
+    public enum Status {
+        OPEN,
+        SUCCEEDED,
+        DECLINED,
+        /** This attempt moved no money, and the step has gone on under a new key. */
+        REPLACED,
+        NO_SUCH_CALL,
+        /** The gateway's operation of that id isn't this call's. */
+        WRONG_OPERATION,
+        GATEWAY_SILENT,
+        /** The gateway has the call's operation, and has yet to decide it. */
+        PENDING_AT_GATEWAY,
+        /** A restored cluster holds the call back. */
+        HELD;
+
+        static final List<Status> ALL = List.of(values());
+    }
+
+    /** @param operation the gateway's id, if the call is settled with one */
+    public record Report(Status status, int attempt, String operation) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.choice(status).number(attempt).text(operation);
+        }
+
+        public static Report read(Decoder in) {
+            return new Report(in.choice(Status.ALL), in.count(), in.text());
+        }
+    }
+
+    public void carryOut(SagaStateMachine book, CallDispatcher dispatcher, Consumer<Report> then) {
+        boolean isTransfer = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT;
+        Saga saga = book.find(isTransfer ? Saga.key(ref.owner(), ref.part()) : ref.owner());
+        Step step = stepIn(saga);
+        if (saga == null || step == null || step.isUnused() || ref.attempt() > step.attempt()) {
+            then.accept(new Report(Status.NO_SUCH_CALL, 0, ""));
+        } else if (ref.attempt() != 0 && ref.attempt() < step.attempt()) {
+            then.accept(new Report(Status.REPLACED, ref.attempt(), ""));
+        } else if (!step.isOpen()) {
+            then.accept(new Report(
+                    step.hasSucceeded() ? Status.SUCCEEDED : Status.DECLINED, step.attempt(), step.operation()));
+        } else {
+            var open = new OperationRef(ref.kind(), ref.owner(), ref.part(), step.attempt());
+            settle(dispatcher, open, status -> then.accept(new Report(status, open.attempt(), "")));
+        }
+    }
+
+    private void settle(CallDispatcher dispatcher, OperationRef open, Consumer<Status> then) {
+        InFlightCall inFlightCall = dispatcher.find(open);
+        if (inFlightCall == null) {
+            then.accept(Status.HELD);
+        } else if (operation.isEmpty()) {
+            then.accept(inFlightCall.failByOperator() ? Status.OPEN : Status.PENDING_AT_GATEWAY);
+        } else {
+            dispatcher.scheduler().gateway().read(inFlightCall.call(), operation, gatewayResult -> {
+                if (gatewayResult instanceof GatewayResult.Decided decided) {
+                    dispatcher.report(inFlightCall, decided.toOutcome(open));
+                }
+                then.accept(
+                        switch (gatewayResult) {
+                            case GatewayResult.Decided _ -> Status.OPEN;
+                            case GatewayResult.Pending _ -> Status.PENDING_AT_GATEWAY;
+                            case GatewayResult.Nothing.MISMATCH, GatewayResult.Nothing.REJECTED ->
+                                Status.WRONG_OPERATION;
+                            case GatewayResult.Nothing _, GatewayResult.Throttled _ -> Status.GATEWAY_SILENT;
+                        });
+            });
+        }
+    }
+
+    private @Nullable Step stepIn(@Nullable Saga saga) {
+        return switch (saga) {
+            case Checkout checkout -> stepIn(checkout.steps(), checkout.order().legOf(ref.part()));
+            case Refund refund -> refund.step();
+            case Payout payout -> payout.step();
+            case null, default -> null;
+        };
+    }
+
+    private @Nullable Step stepIn(CheckoutSteps steps, int leg) {
+        return switch (ref.kind()) {
+            case AUTHORIZATION -> steps.authorization();
+            case VOID -> steps.voiding();
+            case CAPTURE -> leg < 0 ? null : steps.capture(leg);
+            case REVERSAL -> leg < 0 ? null : steps.reversal(leg);
+            case REFUND, PAYOUT -> null;
+        };
+    }
+
+    @Override
+    public void write(Encoder out) {
+        ref.write(out);
+        out.text(operation);
+    }
+
+    public static ManualSettlement read(Decoder in) {
+        return new ManualSettlement(OperationRef.read(in), in.text());
+    }
+}

@@ -1,0 +1,45 @@
+package pay.tessaly.engine.gateway;
+
+import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.money.saga.OperationRef.Kind;
+
+/** When to ask again about an operation that the gateway has said is pending. The longer it has been, the less often. */
+final class PollSchedule {
+    /** A pending operation usually calls back before this. */
+    private static final long MIN_PAUSE_MS = 2000;
+
+    /** A callback can be lost, and a checkout may have more steps to take within its minute. */
+    private static final long MAX_PAUSE_MS = 15_000;
+
+    private static final long MAX_FRESH_PAYOUT_PAUSE_MS = 30_000;
+    private static final long MAX_PAYOUT_PAUSE_MS = 600_000;
+
+    /** Until then, polling is just how this gateway answers, and a poll ranks with its call. */
+    private static final int PROMPT_POLLS = 2;
+
+    /** A payout that a new leader finds open after this long is most likely with the bank. */
+    private static final long WITH_BANK_MS = 120_000;
+
+    private PollSchedule() {}
+
+    /** A bank may take days. After 50 minutes, a payout is asked about in a hundredth of its age. */
+    static long pauseMs(Kind kind, long ageMs) {
+        long mostMs = kind == Kind.PAYOUT
+                ? Math.clamp(ageMs / 100, MAX_FRESH_PAYOUT_PAUSE_MS, MAX_PAYOUT_PAUSE_MS)
+                : MAX_PAUSE_MS;
+        return Math.clamp(ageMs / 2, MIN_PAUSE_MS, mostMs);
+    }
+
+    /** @param pendingAnswers how often the gateway has said that the operation is pending */
+    static Priority priority(Kind kind, int pendingAnswers) {
+        if (pendingAnswers <= PROMPT_POLLS) {
+            return Priority.of(kind);
+        }
+        return kind == Kind.PAYOUT ? Priority.PAYOUT_POLL : Priority.POLL;
+    }
+
+    /** What to assume for a call that an earlier leader opened. */
+    static int inheritedPendingAnswers(Kind kind, long ageMs) {
+        return kind == Kind.PAYOUT && ageMs > WITH_BANK_MS ? PROMPT_POLLS + 1 : 0;
+    }
+}

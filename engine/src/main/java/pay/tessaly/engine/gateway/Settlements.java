@@ -1,0 +1,29 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Iterator;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.reconcile.Movement;
+
+/** One gateway's own record of the money that it moved, as one reactor sees it. Rows count from 1 and never change. */
+public interface Settlements {
+    record Row(long seq, Movement movement, String reference) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            movement.write(out.number(seq));
+            out.text(reference);
+        }
+
+        public static Row read(Decoder in) {
+            return new Row(in.number(), Movement.read(in), in.text());
+        }
+    }
+
+    /**
+     * Reads the rows after a position; fewer than the limit means the end. It answers once, later, on the reactor, with
+     * the rows or with why there are none. The rows are parsed as they are taken, on any thread, which may throw {@link MalformedException}.
+     */
+    void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed);
+}

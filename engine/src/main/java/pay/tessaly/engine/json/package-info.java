@@ -1,0 +1,2 @@
+/** The server's one set-up of Jackson. */
+package pay.tessaly.engine.json;

@@ -1,0 +1,167 @@
+package pay.tessaly.engine.leader;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+
+/**
+ * A leader's part in timing checkouts out. A million holds may end in one second, so they are woken from the archive a
+ * few at a time, and voided with what the gateway can spare. Nothing here needs saving: a woken hold stays in memory,
+ * where the next leader finds it.
+ */
+final class CheckoutExpiry {
+    private static final long SCAN_EVERY_MS = 1000;
+
+    /** Each step reads the archive on every replica's event loop, so steps are small and apart. */
+    private static final long STEP_EVERY_MS = 10;
+
+    private static final int DEADLINES_A_STEP = 64;
+    private static final int PARKINGS_A_STEP = 256;
+    private static final long MAX_BACKLOG_MS = 100;
+
+    /** Bounds the memory of holds that are awake only to be voided. */
+    private static final int MAX_EXPIRING = 1000;
+
+    private static final int MAX_VOIDS_A_TICK = 200;
+
+    private final Loop loop;
+    private final Leader leader;
+    private final Orchestrator orchestrator;
+    private final Predicate<String> mustWait;
+    private final IntUnaryOperator takeSpareCalls;
+    private final Set<String> expired = new LinkedHashSet<>();
+    private final Set<String> voiding = new HashSet<>();
+
+    /** Checkouts that may have become idle before the shard could park them. */
+    private final ArrayDeque<String> unparked = new ArrayDeque<>();
+
+    private boolean listedUnparked;
+    private boolean stepping;
+    private long nextScanMs = Long.MIN_VALUE;
+
+    /**
+     * @param mustWait whether a checkout may not be given up yet
+     * @param takeSpareCalls grants up to the asked number of gateway calls that no checkout needs
+     */
+    CheckoutExpiry(
+            Loop loop,
+            Leader leader,
+            Orchestrator orchestrator,
+            Predicate<String> mustWait,
+            IntUnaryOperator takeSpareCalls) {
+        this.loop = loop;
+        this.leader = leader;
+        this.orchestrator = orchestrator;
+        this.mustWait = mustWait;
+        this.takeSpareCalls = takeSpareCalls;
+    }
+
+    void changed(Checkout checkout) {
+        if (hasExpired(checkout)) {
+            expired.add(checkout.key());
+        } else if (checkout.isFinal() && !(expired.isEmpty() && voiding.isEmpty())) {
+            expired.remove(checkout.key());
+            voiding.remove(checkout.key());
+        }
+    }
+
+    /** A hold ends at the time that it shows, even if its void is far back in the queue. */
+    void beforeCapture(String id) {
+        if (orchestrator.find(id) instanceof Checkout checkout && hasExpired(checkout) && !mustWait.test(id)) {
+            expire(id);
+        }
+    }
+
+    private boolean hasExpired(Checkout checkout) {
+        return checkout.isIdle() && checkout.dueMs() <= loop.wallMs();
+    }
+
+    void tick() {
+        if (!leader.holdsLease()) {
+            return;
+        }
+        if (loop.nowMs() >= nextScanMs) {
+            nextScanMs = loop.nowMs() + SCAN_EVERY_MS;
+            scanMemory();
+        }
+        if (!expired.isEmpty()) {
+            voidSome();
+        }
+        if (!listedUnparked && orchestrator.level().atLeast(FeatureLevel.V0_3)) {
+            listedUnparked = true;
+            unparked.addAll(orchestrator.undecidedCheckouts());
+        }
+        if (!stepping) {
+            step();
+        }
+    }
+
+    private void scanMemory() {
+        for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
+            if (isIdle(id)) {
+                expired.add(id);
+            } else if (!mustWait.test(id)) {
+                expire(id);
+            }
+        }
+    }
+
+    private boolean isIdle(String id) {
+        return orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle();
+    }
+
+    private void voidSome() {
+        List<String> ready = expired.stream()
+                .filter(mustWait.negate())
+                .limit(MAX_VOIDS_A_TICK)
+                .toList();
+        for (String id : ready.subList(0, takeSpareCalls.applyAsInt(ready.size()))) {
+            expired.remove(id);
+            voiding.add(id);
+            expire(id);
+        }
+    }
+
+    private void expire(String id) {
+        leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
+    }
+
+    private void step() {
+        boolean mayWake = orchestrator.parkedHolds().nextDueMs() <= loop.wallMs()
+                && expired.size() + voiding.size() < MAX_EXPIRING;
+        stepping = (mayWake || !unparked.isEmpty()) && leader.backlogMs() <= MAX_BACKLOG_MS;
+        if (!stepping) {
+            return;
+        }
+        if (mayWake) {
+            leader.propose(new CheckoutCommand.WakeDue(DEADLINES_A_STEP));
+        } else {
+            parkSome();
+        }
+        leader.later(STEP_EVERY_MS, this::step);
+    }
+
+    private void parkSome() {
+        List<String> idle = new ArrayList<>();
+        for (int left = Math.min(PARKINGS_A_STEP, unparked.size()); left > 0; left--) {
+            String id = unparked.remove();
+            if (isIdle(id)) {
+                idle.add(id);
+            }
+        }
+        if (!idle.isEmpty()) {
+            leader.propose(new CheckoutCommand.Park(idle));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package pay.tessaly.engine.leader;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.gateway.SpareHolds;
+import pay.tessaly.engine.metrics.Metric;
+import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
+public final class CheckoutLeader extends SagaLeader {
+    /** These two bound the shard's memory. */
+    private static final int MAX_OPEN_CHECKOUTS = 100_000;
+
+    private static final int MAX_OUTBOX_ENTRIES = 20_000;
+
+    private final Orchestrator orchestrator;
+    private final OutboxRelay relay;
+    private final Inspector inspector;
+    private final SpareHolds spareHolds;
+    private final CheckoutExpiry expiry;
+    private final Runnable stopMeasuring;
+
+    /** The ids of new checkouts whose submits have yet to commit. */
+    private final Set<String> starting = new HashSet<>();
+
+    public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator) {
+        super(context, leader, orchestrator);
+        this.orchestrator = orchestrator;
+        inspector = new Inspector(orchestrator, dispatcher);
+        spareHolds = new SpareHolds(orchestrator, dispatcher);
+        relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier);
+        expiry = new CheckoutExpiry(
+                context.reactor().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
+        stopMeasuring = context.scheduler().meters().watch(this::measure);
+    }
+
+    private void measure(Readings readings) {
+        long wallMs = context.reactor().loop().wallMs();
+        readings.add(Metric.OPEN_CHECKOUTS, orchestrator.openCheckoutCount());
+        readings.add(Metric.PARKED_HOLDS, orchestrator.parkedHolds().count());
+        readings.add(Metric.OUTBOX_ENTRIES, orchestrator.outbox().size());
+        readings.add(
+                Metric.OUTBOX_LAG,
+                orchestrator
+                        .postingCheckouts()
+                        .mapToLong(checkout -> wallMs - checkout.changedAtMs())
+                        .reduce(0, Math::max));
+    }
+
+    @Override
+    @Nullable
+    String capReached(boolean forNewSaga) {
+        if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
+            return "the ledger is behind";
+        }
+        return forNewSaga && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
+                ? "too many checkouts are open"
+                : null;
+    }
+
+    @Override
+    public @Nullable Answer screen(Decoder in, Encoder logged) {
+        CheckoutCommand command = CheckoutCommand.read(in);
+        if (command instanceof CheckoutCommand.Settle(Outcome outcome) && in.remaining() > 0) {
+            return calledBack(outcome, in);
+        }
+        Answer tooNew = refusalByLevel(command);
+        return tooNew != null ? tooNew : screen(command, logged);
+    }
+
+    private @Nullable Answer screen(CheckoutCommand command, Encoder logged) {
+        Answer waiting = recovery == null ? null : recovery.refusal(command, orchestrator);
+        if (waiting != null) {
+            return waiting;
+        }
+        return switch (command) {
+            case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
+            case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
+                isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.Settle(Outcome outcome) ->
+                dispatcher.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) -> screenSignal(id, action);
+            default -> null;
+        };
+    }
+
+    /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
+    private @Nullable Answer screenSignal(String id, CheckoutCommand.Action action) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCaptureRequest())) {
+            return null;
+        }
+        if (action == CheckoutCommand.Action.CAPTURE) {
+            expiry.beforeCapture(id);
+            return admission.capture(checkout.order());
+        }
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel() : null;
+    }
+
+    /** The leader searches for the id, so that the other replicas needn't. */
+    private @Nullable Answer screenSubmit(String id, Order order, Encoder logged) {
+        if (orchestrator.find(id) != null) {
+            return null;
+        }
+        Answer paused = refusalIfPaused(id);
+        Answer refusal = paused != null ? paused : admission.checkout(order);
+        if (refusal == null && starting.add(id)) {
+            CheckoutCommand.Submit.markProvedNew(logged);
+        }
+        return refusal;
+    }
+
+    @Override
+    Reply answer(Query query) {
+        if (query instanceof Query.Inspect inspect) {
+            return inspector.answer(inspect.query(), context.reactor().loop().wallMs());
+        }
+        return Verdict.NOT_FOUND;
+    }
+
+    @Override
+    void changed(Saga saga) {
+        super.changed(saga);
+        if (saga.version() == 1) {
+            starting.remove(saga.key());
+        }
+        if (saga instanceof Checkout checkout) {
+            expiry.changed(checkout);
+            if (checkout.isFinal()) {
+                inspector.finished(checkout);
+            }
+        }
+    }
+
+    @Override
+    void afterCut() {
+        relay.dropPosted();
+    }
+
+    @Override
+    void queued() {
+        relay.pushSoon();
+    }
+
+    @Override
+    public void tick() {
+        super.tick();
+        spareHolds.tick();
+        relay.dropPosted();
+        relay.pushSoon();
+        expiry.tick();
+    }
+
+    private boolean isBeingLookedUp(String id) {
+        return recovery != null && orchestrator.find(id) instanceof Checkout checkout && recovery.isLookingUp(checkout);
+    }
+
+    @Override
+    public void end() {
+        super.end();
+        relay.end();
+        stopMeasuring.run();
+    }
+}

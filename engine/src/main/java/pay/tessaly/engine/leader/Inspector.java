@@ -1,0 +1,103 @@
+package pay.tessaly.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.query.Inspection;
+import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.OpenTransfer;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** Tells operators what a checkout shard's leader is working on. It stores nothing. */
+public final class Inspector {
+    public static final int MAX_RECENT = 50;
+    public static final Comparator<Checkout> LONGEST_WAIT_FIRST = Comparator.comparingLong(Checkout::waitingSinceMs);
+    public static final Comparator<Checkout> LAST_CHANGED_FIRST =
+            Comparator.comparingLong(Checkout::changedAtMs).reversed();
+
+    private final Orchestrator orchestrator;
+    private final CallDispatcher dispatcher;
+    private final ArrayDeque<Checkout> finished = new ArrayDeque<>();
+
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher) {
+        this.orchestrator = orchestrator;
+        this.dispatcher = dispatcher;
+    }
+
+    void finished(Checkout checkout) {
+        finished.addFirst(checkout);
+        if (finished.size() > MAX_RECENT) {
+            finished.removeLast();
+        }
+    }
+
+    Reply answer(InspectionQuery query, long wallMs) {
+        return switch (query) {
+            case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
+            case InspectionQuery.Stuck(long forMs, int limit) -> stuck(wallMs - forMs, limit);
+            case InspectionQuery.StuckTransfers asked ->
+                OpenTransfer.answer(
+                        asked,
+                        orchestrator.openRefunds().stream().map(each -> OpenTransfer.of(each, dispatcher)),
+                        wallMs);
+            case InspectionQuery.Recent(int limit) -> list(finished.size(), finished.stream(), limit);
+        };
+    }
+
+    private Reply one(String id, boolean redrive) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout)) {
+            return Verdict.NOT_FOUND;
+        }
+        if (redrive) {
+            checkout.forEachOpenCall(call -> dispatcher.hurry(call.ref()));
+        }
+        return Reply.of(inspect(checkout));
+    }
+
+    /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */
+    private Reply stuck(long latestMs, int limit) {
+        Map<String, Long> sinceMs = new HashMap<>();
+        dispatcher.forEachCall(call -> {
+            if (call.ref().kind() != OperationRef.Kind.REFUND) {
+                long callMs = call.ref().attempt() == 1
+                        ? call.sinceMs()
+                        : open(call.ref().owner()).waitingSinceMs();
+                if (callMs <= latestMs) {
+                    sinceMs.merge(call.ref().owner(), callMs, Math::min);
+                }
+            }
+        });
+        orchestrator
+                .unpackedCheckouts()
+                .filter(each -> each.phase() != Checkout.Phase.HELD && each.changedAtMs() <= latestMs)
+                .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
+        var longest = new PriorityQueue<Map.Entry<String, Long>>(Map.Entry.comparingByValue());
+        longest.addAll(sinceMs.entrySet());
+        int count = longest.size();
+        return list(count, Stream.generate(longest::remove).map(each -> open(each.getKey())), Math.min(limit, count));
+    }
+
+    private Checkout open(String id) {
+        return (Checkout) requireNonNull(orchestrator.find(id));
+    }
+
+    private Reply list(int count, Stream<Checkout> checkouts, int limit) {
+        List<Inspection> first = checkouts.limit(limit).map(this::inspect).toList();
+        return Reply.of(out -> out.number(count).list(first, Inspection::write));
+    }
+
+    private Inspection inspect(Checkout checkout) {
+        return new Inspection(checkout, dispatcher.progress(checkout));
+    }
+}

@@ -1,0 +1,86 @@
+package pay.tessaly.engine.leader;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.JournalPage;
+import pay.tessaly.engine.query.OpenTransfer;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** The leader of a ledger shard. It also answers for balances and the journal. */
+public final class LedgerLeader extends SagaLeader {
+    private final Ledger ledger;
+    private final LedgerDuties duties;
+
+    public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
+        super(context, leader, ledger);
+        this.ledger = ledger;
+        duties = backOffice.start(leader, this::takeSpareForRun);
+    }
+
+    private int takeSpareForRun(int wanted) {
+        return Intake.PAYOUTS.isPaused(context.reactor().view().placement()) ? 0 : admission.takeSpareForRun(wanted);
+    }
+
+    @Override
+    public void tick() {
+        super.tick();
+        duties.tick();
+    }
+
+    @Override
+    public void end() {
+        super.end();
+        duties.end();
+    }
+
+    @Override
+    public @Nullable Answer screen(Decoder in, Encoder logged) {
+        LedgerCommand command = LedgerCommand.read(in);
+        if (command instanceof LedgerCommand.Settle(Outcome outcome) && in.remaining() > 0) {
+            return calledBack(outcome, in);
+        }
+        Answer tooNew = refusalByLevel(command);
+        return tooNew != null ? tooNew : screen(command);
+    }
+
+    private @Nullable Answer screen(LedgerCommand command) {
+        return switch (command) {
+            case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
+                isReplaying() ? null : refusal(Saga.key(payOut.seller(), payOut.id()));
+            default -> null;
+        };
+    }
+
+    @Override
+    Reply answer(Query query) {
+        Journal journal = ledger.journal();
+        return switch (query) {
+            case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
+            case Query.OfFinance asked -> ledger.finance().answer(asked.query());
+            case Query.Verify asked -> duties.verify(asked);
+            case Query.OfLedger asked -> asked.query().answer(ledger);
+            case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
+            case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.archive(), position, limit);
+            case Query.Inspect(InspectionQuery.StuckTransfers asked) ->
+                OpenTransfer.answer(
+                        asked,
+                        ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, dispatcher)),
+                        context.reactor().loop().wallMs());
+            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _, Query.OfRecovery _, Query.Settle _ ->
+                Verdict.NOT_FOUND;
+        };
+    }
+}

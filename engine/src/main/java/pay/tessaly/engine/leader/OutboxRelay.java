@@ -1,0 +1,142 @@
+package pay.tessaly.engine.leader;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Backoff;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.backup.BackupBarrier;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Outbox;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * Pushes a checkout shard's outbox to the ledger, with a few batches in flight to each ledger shard. It needs no state of
+ * its own to be right: a batch that is sent twice is posted once, and one that comes too early is ignored.
+ */
+final class OutboxRelay {
+    private static final int MAX_BATCH_ENTRIES = 2000;
+    private static final int MAX_IN_FLIGHT = 3;
+
+    private record Outage(long sinceMs, long retryAtMs) {}
+
+    private final ShardContext context;
+    private final Leader leader;
+    private final Outbox outbox;
+    private final BackupBarrier barrier;
+    private final int[] inFlight;
+    private final long[] sentUpTo;
+
+    /** What each ledger shard has acknowledged. It runs ahead of the outbox until that is committed. */
+    private final long[] postedUpTo;
+
+    /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
+    private final long[] droppedUpTo;
+
+    /** For each ledger shard whose last batch failed. Until one gets through, it is sent one at a time, after a pause. */
+    private final @Nullable Outage[] outages;
+
+    private boolean pushDue;
+    private boolean ended;
+
+    OutboxRelay(ShardContext context, Leader leader, Outbox outbox, BackupBarrier barrier) {
+        this.context = context;
+        this.leader = leader;
+        this.outbox = outbox;
+        this.barrier = barrier;
+        inFlight = new int[outbox.ledgerShards()];
+        outages = new Outage[outbox.ledgerShards()];
+        sentUpTo = new long[outbox.ledgerShards()];
+        postedUpTo = IntStream.range(0, inFlight.length)
+                .mapToLong(outbox::acknowledged)
+                .toArray();
+        droppedUpTo = postedUpTo.clone();
+    }
+
+    /** Waits until the whole of the current commit is applied. */
+    void pushSoon() {
+        if (!pushDue && outbox.size() > 0) {
+            pushDue = true;
+            context.reactor().loop().execute(() -> {
+                pushDue = false;
+                for (int ledgerShard = 0; ledgerShard < inFlight.length; ledgerShard++) {
+                    push(ledgerShard);
+                }
+            });
+        }
+    }
+
+    private void push(int ledgerShard) {
+        if (ended || !mayPush(ledgerShard)) {
+            return;
+        }
+        LedgerCommand.Post batch = outbox.next(
+                context.shard().index(),
+                ledgerShard,
+                postedUpTo[ledgerShard],
+                sentUpTo[ledgerShard],
+                MAX_BATCH_ENTRIES);
+        if (batch.entries().isEmpty()) {
+            return;
+        }
+
+        long end = batch.after() + batch.entries().size();
+        inFlight[ledgerShard]++;
+        sentUpTo[ledgerShard] = end;
+        Shard ledger =
+                context.reactor().view().placement().shards(ShardKinds.LEDGER).get(ledgerShard);
+        context.reactor().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end));
+    }
+
+    private boolean mayPush(int ledgerShard) {
+        Outage outage = outages[ledgerShard];
+        return outage == null
+                ? inFlight[ledgerShard] < MAX_IN_FLIGHT
+                : inFlight[ledgerShard] == 0 && context.reactor().loop().nowMs() >= outage.retryAtMs;
+    }
+
+    private void backOff(int ledgerShard) {
+        Loop loop = context.reactor().loop();
+        Outage earlier = outages[ledgerShard];
+        long sinceMs = earlier == null ? loop.nowMs() : earlier.sinceMs;
+        outages[ledgerShard] =
+                new Outage(sinceMs, loop.nowMs() + Backoff.pauseMs(loop.nowMs() - sinceMs, loop.random()));
+    }
+
+    private void onAnswer(Answer answer, int ledgerShard, long end) {
+        inFlight[ledgerShard]--;
+        if (!ended && answer instanceof Answer.Ok ok && Reply.valueOf(ok.body()).number() >= end) {
+            outages[ledgerShard] = null;
+            postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
+            dropPosted(ledgerShard);
+            push(ledgerShard);
+        } else {
+            // The next push starts again from what is known to be posted.
+            sentUpTo[ledgerShard] = postedUpTo[ledgerShard];
+            if (end > postedUpTo[ledgerShard]) {
+                backOff(ledgerShard);
+            }
+        }
+    }
+
+    void dropPosted() {
+        for (int ledgerShard = 0; ledgerShard < postedUpTo.length; ledgerShard++) {
+            dropPosted(ledgerShard);
+        }
+    }
+
+    private void dropPosted(int ledgerShard) {
+        if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !barrier.isHolding()) {
+            droppedUpTo[ledgerShard] = postedUpTo[ledgerShard];
+            leader.propose(new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]));
+        }
+    }
+
+    void end() {
+        ended = true;
+    }
+}

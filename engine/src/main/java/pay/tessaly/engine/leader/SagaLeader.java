@@ -1,0 +1,194 @@
+package pay.tessaly.engine.leader;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.ShardAdmission;
+import pay.tessaly.engine.backup.BackupBarrier;
+import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.gateway.ManualSettlement;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Effect;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaStateMachine;
+import pay.tessaly.money.saga.Verdict;
+
+/** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
+public abstract class SagaLeader implements LeaderRole {
+    final ShardContext context;
+    final Leader leader;
+    final BackupBarrier barrier;
+    private final SagaStateMachine sagas;
+    final ShardAdmission admission;
+    final CallDispatcher dispatcher;
+    final @Nullable Recovery recovery;
+    private final Watches watches;
+    private boolean ended;
+
+    SagaLeader(ShardContext context, Leader leader, SagaStateMachine sagas) {
+        this.context = context;
+        this.leader = leader;
+        this.sagas = sagas;
+        Reactor reactor = context.reactor();
+        barrier = new BackupBarrier(
+                reactor.loop(),
+                leader,
+                context.archive(),
+                context.shard().kind().equals(ShardKinds.CHECKOUT));
+        admission =
+                new ShardAdmission(reactor.loop(), leader, context.scheduler().capacity(), this::capReached);
+        watches = new Watches(reactor.loop(), sagas);
+        dispatcher = new CallDispatcher(
+                context.scheduler(),
+                reactor.loop(),
+                leader,
+                sagas::level,
+                command -> reactor.router().write(context.shard().id(), command, _ -> {}));
+        recovery = Recovery.ifNeeded(
+                reactor, leader, dispatcher, context.scheduler().gateway());
+        Consumer<GatewayCall> inherit = recovery == null ? dispatcher::inherit : recovery::inherit;
+        sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(inherit));
+    }
+
+    /** The answer to a command that is newer than the shard, or null. */
+    @Nullable
+    Answer refusalByLevel(Command command) {
+        return sagas.level().atLeast(command.since())
+                ? null
+                : Answer.unavailable("this needs every node to run release "
+                        + command.since().release() + " or later");
+    }
+
+    /** A callback's outcome is followed by its operation's fingerprint. Only what the dispatcher makes of it is logged. */
+    Answer calledBack(Outcome outcome, Decoder fingerprint) {
+        dispatcher.calledBack(outcome, fingerprint.number());
+        return Answer.ok(Verdict.OK::writeReply);
+    }
+
+    /** Answers the queries that only this kind of shard knows. */
+    abstract Reply answer(Query query);
+
+    /** A backup may have stopped holding this shard. */
+    void afterCut() {}
+
+    /** Names the hard cap of this kind of shard that is reached, if one is. */
+    @Nullable
+    String capReached(boolean forNewSaga) {
+        return null;
+    }
+
+    /** The answer to a refund or payout that can't start now, or null. A repeat always gets through. */
+    @Nullable
+    Answer refusal(String key) {
+        if (sagas.find(key) != null) {
+            return null;
+        }
+        Answer paused = refusalIfPaused(key);
+        return paused != null ? paused : admission.transfer();
+    }
+
+    @Nullable
+    Answer refusalIfPaused(String key) {
+        Intake kind = Intake.of(context.shard(), key);
+        return kind.isPaused(context.reactor().view().placement())
+                ? Answer.unavailable("new " + Json.name(kind) + " are paused")
+                : null;
+    }
+
+    @Override
+    public void read(Decoder in, Consumer<Answer> reply) {
+        Query query = Query.read(in);
+        if (query instanceof Query.Find find) {
+            watches.answer(find, reply);
+        } else if (query instanceof Query.Cut cut) {
+            reply.accept(barrier.answer(cut.query()));
+            afterCut();
+        } else if (query instanceof Query.OfRecovery asked) {
+            reply.accept(Answer.ok(asked.query().answer(recovery, sagas, context.archive())::writeReply));
+        } else if (query instanceof Query.Settle(ManualSettlement asked)) {
+            asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
+        } else if (query instanceof Query.Trace(String key, String traceId)) {
+            context.scheduler().meters().log().trace(key, traceId);
+            reply.accept(Answer.ok(Verdict.OK::writeReply));
+        } else {
+            reply.accept(Answer.ok(answer(query)::writeReply));
+        }
+    }
+
+    void carryOut(Effect effect) {
+        switch (effect) {
+            case Effect.CallOpened(GatewayCall call) -> opened(call);
+            case Effect.CallSettled(OperationRef ref) -> settled(ref);
+            case Effect.CallOutdated(OperationRef ref) -> dispatcher.withdraw(ref);
+            case Effect.SagaChanged(Saga saga) -> changed(saga);
+            case Effect.EntriesQueued() -> queued();
+        }
+    }
+
+    void queued() {}
+
+    private void opened(GatewayCall call) {
+        if (recovery == null) {
+            dispatcher.start(call);
+        } else {
+            recovery.start(call);
+        }
+    }
+
+    private void settled(OperationRef ref) {
+        dispatcher.settled(ref);
+        if (recovery != null) {
+            recovery.settled(ref);
+        }
+    }
+
+    void changed(Saga saga) {
+        watches.changed(saga);
+        if (saga.isFinal()) {
+            context.scheduler().meters().finished(saga);
+            if (recovery != null) {
+                recovery.finished(saga.key());
+            }
+        }
+    }
+
+    @Override
+    public void tick() {
+        watches.expire();
+        barrier.tick();
+        if (recovery != null) {
+            recovery.tick();
+        }
+    }
+
+    @Override
+    public void end() {
+        ended = true;
+        dispatcher.end();
+        if (recovery != null) {
+            recovery.end();
+        }
+        watches.end();
+    }
+
+    boolean isReplaying() {
+        return recovery != null && recovery.isReplaying();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+}

@@ -1,0 +1,2 @@
+/** What a shard's leader does, beside applying its log. */
+package pay.tessaly.engine.leader;

@@ -1,0 +1,79 @@
+package pay.tessaly.engine.metrics;
+
+import java.util.List;
+
+/** Everything that a node measures. Times are in milliseconds here, and in seconds at {@code /metrics}. */
+public enum Metric {
+    HTTP_REQUESTS(Type.COUNTER, "Requests answered.", "method", "route", "status"),
+    HTTP_REQUEST_DURATION(Type.TIMES, "Time to answer, for requests that didn't ask to wait.", "method", "route"),
+    REFUSALS(Type.COUNTER, "Requests that were answered with 429, 503 or 504.", "status", "cause"),
+    CHECKOUTS(Type.COUNTER, "Checkouts that ended: completed, or why they were compensated.", "outcome"),
+    OPEN_CHECKOUTS(Type.GAUGE, "Checkouts that are neither final nor parked, on the shards that this node leads."),
+    GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result"),
+    GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out."),
+    OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome."),
+    UNKNOWN_OUTCOMES(Type.GAUGE, "Open gateway operations that have had a timeout or an error."),
+    UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on."),
+    OUTBOX_ENTRIES(Type.GAUGE, "Entries that the ledger has yet to acknowledge."),
+    OUTBOX_LAG(Type.AGE, "The longest that a captured checkout has been waiting for the ledger."),
+    REPLICAS(Type.GAUGE, "This node's replicas.", "state"),
+    SHARDS_LED(Type.GAUGE, "Shards that this node leads.", "kind"),
+    LEADERLESS_SHARDS(Type.SHARED, "Shards of which this node knows no live leader."),
+    INTAKE_PAUSED(Type.SHARED, "1 while new work of this kind is refused.", "kind"),
+    DISK_FREE_BYTES(Type.GAUGE, "Free space on the data folder's disk. New work is refused below 512 MiB."),
+    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS(Type.GAUGE, "When a certificate of this node expires.", "shown_to"),
+    OPEN_BREAKS(
+            Type.GAUGE,
+            "Differences from the gateway's record that nobody has resolved, on the shards that this node leads."),
+    RECONCILIATION_LAG(Type.AGE, "The age of the oldest thing that reconciliation may not have looked at."),
+    LAST_BACKUP_TIMESTAMP_SECONDS(Type.SHARED, "When the last complete backup was taken, or 0."),
+    FSYNC_DURATION(
+            Type.TIMES, "Time that a sync of a file took. Nearly all are the log's, which every write waits for."),
+    STORAGE_DAMAGE(Type.COUNTER, "Damage that was found in the data folder, unreadable sectors included.", "part"),
+    STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part"),
+    HEALTH_CHECK_FAILING(Type.GAUGE, "1 while this node fails the health check.", "check"),
+    NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready."),
+    PENDING_OPERATION_AGE(Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind"),
+    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result"),
+    PARKED_HOLDS(
+            Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads.");
+
+    static final List<Metric> ALL = List.of(values());
+
+    public enum Type {
+        COUNTER,
+        GAUGE,
+        /** A gauge of which the highest counts. */
+        AGE,
+        /** A gauge about the whole cluster, which every node reports. The highest counts. */
+        SHARED,
+        /** A {@link Times} histogram. */
+        TIMES
+    }
+
+    private final Type type;
+    private final String help;
+    private final String labels;
+
+    Metric(Type type, String help, String... labels) {
+        this.type = type;
+        this.help = help;
+        this.labels = String.join(" ", labels);
+    }
+
+    public Type type() {
+        return type;
+    }
+
+    String help() {
+        return help;
+    }
+
+    public List<String> labels() {
+        return labels.isEmpty() ? List.of() : List.of(labels.split(" "));
+    }
+
+    long combine(long one, long other) {
+        return type == Type.AGE || type == Type.SHARED ? Math.max(one, other) : one + other;
+    }
+}

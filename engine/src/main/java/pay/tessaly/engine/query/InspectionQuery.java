@@ -1,0 +1,48 @@
+package pay.tessaly.engine.query;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.leader.Inspector;
+
+/** What an {@link Inspector} answers. A list's answer is how many there are in all, then the first {@code limit}. */
+public sealed interface InspectionQuery extends Encodable {
+    /** @param redrive ends the pauses of its open calls. That commits nothing, so a read can do it */
+    record One(String id, boolean redrive) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return 1;
+        }
+    }
+
+    record Stuck(long forMs, int limit) implements InspectionQuery {}
+
+    record StuckTransfers(long forMs, int limit) implements InspectionQuery {}
+
+    record Recent(int limit) implements InspectionQuery {}
+
+    int limit();
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case One(String id, boolean redrive) -> out.number(0).text(id).flag(redrive);
+            case Stuck(long forMs, int limit) -> out.number(1).number(forMs).number(limit);
+            case StuckTransfers(long forMs, int limit) ->
+                out.number(3).number(forMs).number(limit);
+            case Recent(int limit) -> out.number(2).number(limit);
+        }
+    }
+
+    static InspectionQuery read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new One(in.text(), in.flag());
+            case 1 -> new Stuck(in.number(), in.count());
+            case 2 -> new Recent(in.count());
+            case 3 -> new StuckTransfers(in.number(), in.count());
+            default -> throw MalformedException.unknown("inspection", tag);
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package pay.tessaly.engine.query;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.gateway.CallProgress;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+
+/**
+ * A refund or payout that isn't final, and what its shard's leader is doing about it.
+ *
+ * @param ref that of its first attempt
+ * @param calls empty for a refund that waits only for the ledger
+ */
+public record OpenTransfer(OperationRef ref, String currency, long amount, long createdAtMs, List<CallProgress> calls)
+        implements Encodable {
+    public static final Comparator<OpenTransfer> OLDEST_FIRST = Comparator.comparingLong(OpenTransfer::createdAtMs);
+
+    public static OpenTransfer of(Refund refund, CallDispatcher dispatcher) {
+        return new OpenTransfer(
+                ref(OperationRef.Kind.REFUND, refund),
+                refund.currency(),
+                refund.split().amount(),
+                refund.createdAtMs(),
+                dispatcher.progress(refund));
+    }
+
+    public static OpenTransfer of(Payout payout, CallDispatcher dispatcher) {
+        return new OpenTransfer(
+                ref(OperationRef.Kind.PAYOUT, payout),
+                payout.currency(),
+                payout.amount(),
+                payout.createdAtMs(),
+                dispatcher.progress(payout));
+    }
+
+    private static OperationRef ref(OperationRef.Kind kind, Saga saga) {
+        return new OperationRef(kind, Saga.ownerOf(saga.key()), Saga.idOf(saga.key()), 1);
+    }
+
+    public static Reply answer(InspectionQuery.StuckTransfers query, Stream<OpenTransfer> open, long wallMs) {
+        List<OpenTransfer> stuck = open.filter(each -> each.createdAtMs <= wallMs - query.forMs())
+                .sorted(OLDEST_FIRST)
+                .toList();
+        List<OpenTransfer> first = stuck.subList(0, Math.min(stuck.size(), query.limit()));
+        return Reply.of(out -> out.number(stuck.size()).list(first, OpenTransfer::write));
+    }
+
+    @Override
+    public void write(Encoder out) {
+        ref.write(out);
+        out.text(currency).number(amount).number(createdAtMs).list(calls, CallProgress::write);
+    }
+
+    public static OpenTransfer read(Decoder in) {
+        return new OpenTransfer(
+                OperationRef.read(in), in.text(), in.number(), in.number(), in.list(CallProgress::read));
+    }
+}

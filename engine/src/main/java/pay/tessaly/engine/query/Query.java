@@ -1,0 +1,100 @@
+package pay.tessaly.engine.query;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.backup.BarrierQuery;
+import pay.tessaly.engine.gateway.ManualSettlement;
+import pay.tessaly.engine.recovery.RecoveryQuery;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.statement.LedgerQuery;
+
+/** What can be read from a shard. Each answer starts with a {@link Verdict}. */
+public sealed interface Query extends Encodable {
+    /** What a read of a saga waits for. */
+    enum Until {
+        NOW,
+        AUTHORIZED,
+        FINAL;
+
+        static final List<Until> ALL = List.of(values());
+
+        public boolean holdsFor(Saga saga) {
+            return switch (this) {
+                case NOW -> true;
+                case AUTHORIZED ->
+                    !(saga instanceof Checkout checkout) || checkout.phase() != Checkout.Phase.AUTHORIZING;
+                case FINAL -> saga.isFinal();
+            };
+        }
+    }
+
+    record Find(String key, Until until, long holdMs) implements Query {}
+
+    record SellerTotals(String seller, String currency) implements Query {}
+
+    record ShardTotals() implements Query {}
+
+    record OfLedger(LedgerQuery query) implements Query {}
+
+    record OfFinance(FinanceQuery query) implements Query {}
+
+    record Verify(String id, Head earlier) implements Query {}
+
+    record JournalFrom(long position, int limit) implements Query {}
+
+    /** Tells the leader which trace a saga belongs to, for its log. */
+    record Trace(String key, String traceId) implements Query {}
+
+    record Inspect(InspectionQuery query) implements Query {}
+
+    record Settle(ManualSettlement asked) implements Query {}
+
+    record Cut(BarrierQuery query) implements Query {}
+
+    record OfRecovery(RecoveryQuery query) implements Query {}
+
+    @Override
+    default void write(Encoder out) {
+        switch (this) {
+            case Find(String key, Until until, long holdMs) ->
+                out.number(0).text(key).choice(until).number(holdMs);
+            case SellerTotals(String seller, String currency) ->
+                out.number(1).text(seller).text(currency);
+            case OfFinance(FinanceQuery query) -> query.write(out.number(21));
+            case Verify(String id, Head earlier) -> earlier.write(out.number(22).text(id));
+            case OfLedger(LedgerQuery query) -> query.write(out.number(20));
+            case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
+            case Inspect(InspectionQuery query) -> query.write(out.number(50));
+            case Cut(BarrierQuery query) -> query.write(out.number(41));
+            case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
+            case Settle(ManualSettlement asked) -> asked.write(out.number(51));
+            case ShardTotals() -> out.number(2);
+            case JournalFrom(long position, int limit) ->
+                out.number(3).number(position).number(limit);
+        }
+    }
+
+    static Query read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
+            case 1 -> new SellerTotals(in.text(), in.text());
+            case 21 -> new OfFinance(FinanceQuery.read(in));
+            case 22 -> new Verify(in.text(), Head.read(in));
+            case 20 -> new OfLedger(LedgerQuery.read(in));
+            case 2 -> new ShardTotals();
+            case 3 -> new JournalFrom(in.number(), in.count());
+            case 40 -> new Trace(in.text(), in.text());
+            case 50 -> new Inspect(InspectionQuery.read(in));
+            case 41 -> new Cut(BarrierQuery.read(in));
+            case 42 -> new OfRecovery(RecoveryQuery.read(in));
+            case 51 -> new Settle(ManualSettlement.read(in));
+            default -> throw MalformedException.unknown("query", tag);
+        };
+    }
+}

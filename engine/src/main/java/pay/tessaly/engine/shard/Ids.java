@@ -1,0 +1,17 @@
+package pay.tessaly.engine.shard;
+
+/** The form of the ids that callers choose. */
+public final class Ids {
+    private static final int MAX_ID_CHARS = 64;
+
+    private Ids() {}
+
+    public static boolean isValid(String text) {
+        boolean valid = !text.isEmpty() && text.length() <= MAX_ID_CHARS;
+        for (int i = 0; valid && i < text.length(); i++) {
+            char c = text.charAt(i);
+            valid = (c < 128 && Character.isLetterOrDigit(c)) || (i > 0 && (c == '_' || c == '.' || c == '-'));
+        }
+        return valid;
+    }
+}

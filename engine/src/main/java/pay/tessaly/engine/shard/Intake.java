@@ -1,0 +1,30 @@
+package pay.tessaly.engine.shard;
+
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.Saga;
+
+/** The kinds of new work that an operator can pause. Work that was accepted before goes on to its end. */
+public enum Intake {
+    CHECKOUTS,
+    REFUNDS,
+    PAYOUTS;
+
+    private final String setting = "paused/" + Json.name(this);
+
+    public String setting() {
+        return setting;
+    }
+
+    public boolean isPaused(Placement placement) {
+        return placement.settings().containsKey(setting);
+    }
+
+    public static Intake of(Shard shard, String sagaKey) {
+        if (shard.kind().equals(ShardKinds.LEDGER)) {
+            return PAYOUTS;
+        }
+        return Saga.hasOwner(sagaKey) ? REFUNDS : CHECKOUTS;
+    }
+}

@@ -1,0 +1,42 @@
+package pay.tessaly.engine.shard;
+
+import java.util.List;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.money.saga.OperationRef;
+
+/** The two kinds of shard. Their names are also the roles that a node can have. */
+public final class ShardKinds {
+    public static final String CHECKOUT = "orchestrator";
+    public static final String LEDGER = "ledger";
+    public static final List<String> ALL = List.of(CHECKOUT, LEDGER);
+
+    /** Ledger shards stay few, so that outbox batches stay full and platform balances cheap to read. */
+    private static final int MAX_LEDGER_SHARDS = 48;
+
+    private static final int MAX_CHECKOUT_SHARDS = 2048;
+
+    private ShardKinds() {}
+
+    /** A count of 0 is chosen to suit the nodes. */
+    public static Founding founding(int nodes, int checkoutShards, int ledgerShards) {
+        return new Founding(
+                nodes,
+                List.of(
+                        new Founding.Kind(CHECKOUT, checkoutShards, MAX_CHECKOUT_SHARDS),
+                        new Founding.Kind(LEDGER, ledgerShards, MAX_LEDGER_SHARDS)));
+    }
+
+    /** The kind of shard whose saga makes this operation. */
+    public static String of(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
+    }
+
+    /** Every checkout and ledger shard, in the order of their ids. */
+    public static List<Shard> shards(Placement placement) {
+        return placement.shards().stream()
+                .filter(shard -> ALL.contains(shard.kind()))
+                .toList();
+    }
+}

@@ -1,0 +1,94 @@
+package pay.tessaly.engine.admission;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+
+/**
+ * One node of four reactors in virtual time, as a single queue of work. A third of a checkout's cost is its save, and the rest
+ * joins the same queue a second later. A save also takes two to three round trips.
+ */
+final class ClusterModel {
+    private static final int REACTORS = 4;
+    private static final int SHARDS = 12;
+
+    record Result(double acceptedShare, double acceptedPerS, long saveP99Ms) {}
+
+    private record Save(PendingWrites queue, long sentMs, long doneMs) {}
+
+    private final AdmissionController admission = new AdmissionController(REACTORS);
+    private final Random random = new Random(1);
+    private final PriorityQueue<Save> saves = new PriorityQueue<>(Comparator.comparingLong(Save::doneMs));
+    private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
+    private final double checkoutMs;
+    private int roundTripMs;
+    private double busyUntilMs;
+    private long electedMs = Long.MIN_VALUE;
+    private long nowMs;
+
+    ClusterModel(int capacityPerS, int roundTripMs) {
+        checkoutMs = 1000.0 / capacityPerS;
+        this.roundTripMs = roundTripMs;
+    }
+
+    void setRoundTripMs(int ms) {
+        roundTripMs = ms;
+    }
+
+    void stall(long forMs) {
+        busyUntilMs = Math.max(busyUntilMs, nowMs) + forMs;
+    }
+
+    void failOver(long forMs) {
+        stall(forMs);
+        electedMs = nowMs + forMs;
+    }
+
+    Result offer(int perS, long forMs) {
+        List<Long> tookMs = new ArrayList<>();
+        long offered = 0;
+        long accepted = 0;
+        for (long startMs = nowMs; nowMs < startMs + forMs; nowMs++) {
+            finishSaves(tookMs);
+            for (; offered < (nowMs - startMs + 1) * perS / 1000; offered++) {
+                PendingWrites queue = admission.queueOf(random.nextInt(SHARDS), SHARDS, nowMs);
+                if (queue.admits(nowMs)) {
+                    accepted++;
+                    queue.sent();
+                    long doneMs = work(checkoutMs / 3) + 2L * roundTripMs + random.nextInt(roundTripMs + 1);
+                    saves.add(new Save(queue, nowMs, doneMs));
+                }
+            }
+        }
+        tookMs.sort(null);
+        return new Result(
+                (double) accepted / offered,
+                1000.0 * accepted / forMs,
+                tookMs.isEmpty() ? 0 : tookMs.get(tookMs.size() * 99 / 100));
+    }
+
+    private void finishSaves(List<Long> tookMs) {
+        while (!saves.isEmpty() && saves.element().doneMs <= nowMs) {
+            Save save = saves.remove();
+            tookMs.add(nowMs - save.sentMs);
+            capturesAtMs.add(nowMs + 1000);
+            if (save.sentMs < electedMs) {
+                save.queue.leaderChanged();
+            } else {
+                save.queue.saved(nowMs - save.sentMs);
+            }
+        }
+        while (!capturesAtMs.isEmpty() && capturesAtMs.element() <= nowMs) {
+            capturesAtMs.remove();
+            work(2 * checkoutMs / 3);
+        }
+    }
+
+    private long work(double ms) {
+        busyUntilMs = Math.max(busyUntilMs, nowMs) + ms;
+        return (long) Math.ceil(busyUntilMs);
+    }
+}

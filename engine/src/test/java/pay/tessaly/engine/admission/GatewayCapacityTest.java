@@ -1,0 +1,120 @@
+package pay.tessaly.engine.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.admission.CallCounts.State;
+
+class GatewayCapacityTest {
+    private static final long TIMEOUT_MS = 900_000;
+
+    private final SteppedLoop loop = new SteppedLoop();
+    private final GatewayCapacity capacity = new GatewayCapacity(0);
+
+    private void open(int calls, Priority priority, State state) {
+        CallCounts counts = new CallCounts();
+        for (int i = 0; i < calls; i++) {
+            counts.opened(priority);
+            counts.moved(priority, State.ACTIVE, state);
+        }
+        capacity.report(counts, loop.nowMs);
+    }
+
+    private void limitTo100() {
+        CallCounts counts = new CallCounts();
+        counts.sent = 300;
+        counts.refused = 200;
+        capacity.report(counts, loop.nowMs);
+    }
+
+    private @Nullable String ask(Priority priority) {
+        return capacity.admit(priority, 1, TIMEOUT_MS, loop.nowMs);
+    }
+
+    private int capturesTaken(long timeoutMs) {
+        int taken = 0;
+        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
+            taken++;
+        }
+        return taken;
+    }
+
+    @Test
+    void aGatewayThatHasShownNothingGetsOnlyTheCapturesThatASmallOneCouldFinish() {
+        assertThat(capturesTaken(8000)).isEqualTo(30);
+        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(225);
+        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+    }
+
+    @Test
+    void theWindowGrowsAsCallsSettle() {
+        CallCounts counts = new CallCounts();
+        counts.settled = 1000;
+        capacity.report(counts, 0);
+        assertThat(capturesTaken(TIMEOUT_MS)).isEqualTo(7500);
+    }
+
+    @Test
+    void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts() {
+        limitTo100();
+        assertThat(capacity.takeSpare(1000, 0)).isEqualTo(50);
+        assertThat(capacity.takeSpare(1000, 0)).isZero();
+        assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
+        for (int i = 0; i < 150; i++) {
+            assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        }
+        for (int i = 0; i < 50; i++) {
+            ask(Priority.AUTHORIZATION);
+        }
+        assertThat(ask(Priority.AUTHORIZATION)).contains("rate limit");
+    }
+
+    @Test
+    void callsGoInTheOrderOfPriorityUntilOneHasYieldedForLongEnough() {
+        List<String> sent = new ArrayList<>();
+        CallQueue queue = new CallQueue();
+        queue.add(Priority.PAYOUT_POLL, 0, loop, () -> sent.add("payout's poll"));
+        queue.add(Priority.POLL, 0, loop, () -> sent.add("poll"));
+        queue.add(Priority.TRANSFER, 0, loop, () -> sent.add("payout"));
+        queue.add(Priority.AUTHORIZATION, 0, loop, () -> sent.add("authorization"));
+        queue.add(Priority.CAPTURE, 1000, loop, () -> sent.add("capture"));
+        queue.add(Priority.CAPTURE, 6000, loop, () -> sent.add("late capture"));
+        for (var next = queue.next(true); next != null; next = queue.next(true)) {
+            next.send().run();
+        }
+        assertThat(sent).containsExactly("capture", "authorization", "payout", "late capture", "poll", "payout's poll");
+    }
+
+    @Test
+    void payoutsThatAreUnansweredOrPendingStopNoCheckout() {
+        open(5000, Priority.TRANSFER, State.OVERDUE);
+        open(130_000, Priority.TRANSFER, State.WAITING);
+        assertThat(ask(Priority.TRANSFER)).isNotNull();
+        assertThat(capacity.takeSpare(1, 0)).isZero();
+        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+    }
+
+    @Test
+    void openCallsAreCapped() {
+        open(249_999, Priority.CAPTURE, State.ACTIVE);
+        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        open(1, Priority.CAPTURE, State.ACTIVE);
+        assertThat(ask(Priority.AUTHORIZATION)).contains("too many calls");
+    }
+
+    @Test
+    void anOutageDoesNotLowerThePaceThatItsBacklogIsJudgedBy() {
+        CallCounts counts = new CallCounts();
+        counts.settled = 1000;
+        capacity.report(counts, 0);
+        open(10_000, Priority.CAPTURE, State.OVERDUE);
+        loop.nowMs = 600_000;
+        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        open(3000, Priority.CAPTURE, State.OVERDUE);
+        assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
+    }
+}

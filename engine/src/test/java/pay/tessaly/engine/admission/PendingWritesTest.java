@@ -1,0 +1,90 @@
+package pay.tessaly.engine.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each node is offered three quarters of its capacity, unless the test says otherwise. */
+class PendingWritesTest {
+    private static ClusterModel warm(int capacity, int roundTripMs, int perS) {
+        ClusterModel node = new ClusterModel(capacity, roundTripMs);
+        node.offer(perS / 2, 5000);
+        node.offer(perS, 60_000);
+        return node;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 1, 250", "40000, 1, 250", "11000, 30, 500", "40000, 30, 500"})
+    void aSpikeIsRefusedQuicklyWhileUsefulWorkGoesOn(int capacity, int roundTripMs, long p99Ms) {
+        int usual = capacity * 3 / 4;
+        ClusterModel node = warm(capacity, roundTripMs, usual);
+        assertThat(node.offer(3 * usual, 5000).saveP99Ms()).isLessThan(PendingWrites.STALL_MS);
+        ClusterModel.Result lasting = node.offer(3 * usual, 60_000);
+        assertThat(lasting.acceptedPerS()).isGreaterThan(0.9 * capacity);
+        assertThat(lasting.saveP99Ms()).isLessThan(p99Ms);
+        node.offer(usual, 5000);
+        assertThat(node.offer(usual, 10_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 1", "40000, 1", "11000, 30", "40000, 30", "40000, 80"})
+    void neitherDistanceNorAStallRefusesAnything(int capacity, int roundTripMs) {
+        int usual = capacity * 3 / 4;
+        ClusterModel node = warm(capacity, roundTripMs, usual);
+        for (long stallMs : new long[] {0, 200, 400, 600}) {
+            node.stall(stallMs);
+            assertThat(node.offer(usual, 10_000).acceptedShare()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aLongStallRefusesLittleMoreThanWhatCameDuringIt() {
+        ClusterModel node = warm(11_000, 1, 8000);
+        node.stall(2000);
+        assertThat(node.offer(8000, 10_000).acceptedShare()).isBetween(0.8, 0.9);
+        assertThat(node.offer(8000, 5000).acceptedShare()).isEqualTo(1);
+    }
+
+    @Test
+    void theClientsOfNodesThatLeaveGetIn() {
+        ClusterModel node = warm(40_000, 1, 15_000);
+        node.stall(150);
+        assertThat(node.offer(30_000, 10_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @Test
+    void theClientsOfAFailedNodeGetInAfterALongElection() {
+        ClusterModel node = warm(40_000, 1, 20_000);
+        node.failOver(1000);
+        node.offer(20_000, 1300);
+        assertThat(node.offer(30_000, 10_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeThatHasJustStartedTakesTheSale() {
+        assertThat(new ClusterModel(11_000, 30).offer(8300, 10_000).acceptedShare())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aRoundTripThatGrowsIsLearned() {
+        ClusterModel node = warm(40_000, 1, 30_000);
+        node.setRoundTripMs(60);
+        node.offer(30_000, 15_000);
+        assertThat(node.offer(30_000, 10_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @Test
+    void aShardWithoutALeaderTakesNoRoomFromAnother() {
+        AdmissionController admission = new AdmissionController(4);
+        int taken = 0;
+        while (admission.queueOf(1, 2, 0).admits(0)) {
+            admission.queueOf(1, 2, 0).sent();
+            taken++;
+        }
+        assertThat(taken).isBetween(3000, 5000);
+        assertThat(admission.queueOf(2, 2, 0).admits(0)).isTrue();
+    }
+}

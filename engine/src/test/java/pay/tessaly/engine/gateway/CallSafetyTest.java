@@ -1,0 +1,98 @@
+package pay.tessaly.engine.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.engine.gateway.GatewayResult.Nothing.KEY_SPOILED;
+import static pay.tessaly.engine.gateway.GatewayResult.Nothing.NOT_FOUND;
+import static pay.tessaly.engine.gateway.GatewayResult.Nothing.NO_ANSWER;
+import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REFERENCE_TAKEN;
+import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REJECTED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import pay.tessaly.engine.gateway.CallProgress.Doubt;
+import pay.tessaly.engine.gateway.CallSafety.Origin;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
+
+class CallSafetyTest {
+    private static final GatewayProfile BOUNDED = new GatewayProfile(30_000, 2000, true, true);
+    private static final GatewayProfile UNBOUNDED = new GatewayProfile(30_000, 2000, false, false);
+    private static final long WINDOW_MS = BOUNDED.replayWindowMs(86_400_000);
+
+    /** A request a second, for an hour. Look-ups find nothing. Returns the call's outcome and its second, or "open". */
+    private static String play(CallSafety safety, GatewayResult firstAnswer, GatewayResult laterAnswers) {
+        safety.onSent(firstAnswer, 0);
+        for (long nowMs = 1000; nowMs < 3_600_000; nowMs += 1000) {
+            if (safety.trySend(nowMs)) {
+                safety.onSent(laterAnswers, nowMs);
+                continue;
+            }
+            Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS);
+            if (result != null) {
+                return result + " " + nowMs / 1000;
+            }
+        }
+        return "open";
+    }
+
+    private static CallSafety firstSentAtZero(GatewayProfile profile, Kind kind) {
+        return new CallSafety(profile, kind, 0, WINDOW_MS, Origin.NOBODY).firstUsed();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            AUTHORIZATION, KEY_SPOILED, KEY_SPOILED, KEY_DEAD 4
+            CAPTURE,       KEY_SPOILED, KEY_SPOILED, KEY_DEAD 2
+            VOID,          KEY_SPOILED, KEY_SPOILED, KEY_DEAD 4
+            REVERSAL,      KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
+            REFUND,        KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
+            PAYOUT,        KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
+            CAPTURE,       KEY_SPOILED, NO_ANSWER,   open
+            AUTHORIZATION, NO_ANSWER,   NO_ANSWER,   open
+            AUTHORIZATION, MISMATCH,    MISMATCH,    open
+            AUTHORIZATION, NO_ANSWER,   REJECTED,    DECLINED 46
+            CAPTURE,       NO_ANSWER,   REJECTED,    DECLINED 44
+            PAYOUT,        REJECTED,    REJECTED,    DECLINED 45
+            PAYOUT,        NO_ANSWER,   REJECTED,    open
+            REFUND,        MISMATCH,    REJECTED,    open
+            REVERSAL,      NO_ANSWER,   REJECTED,    open
+            """)
+    void whatIsProvedAndWhen(Kind kind, GatewayResult.Nothing first, GatewayResult.Nothing later, String expected) {
+        assertThat(play(firstSentAtZero(BOUNDED, kind), first, later)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aGatewayWithNoBoundsGetsNoSecondKeyAndFailsNothingThatMayHaveRun(Kind kind) {
+        CallSafety spoiled = firstSentAtZero(UNBOUNDED, kind);
+        assertThat(play(spoiled, KEY_SPOILED, KEY_SPOILED)).isEqualTo("open");
+        assertThat(spoiled.doubt()).isEqualTo(Doubt.UNPROVABLE);
+        assertThat(play(firstSentAtZero(UNBOUNDED, kind), NO_ANSWER, REJECTED)).isEqualTo("open");
+    }
+
+    @Test
+    void aKeyIsReplayedOnlyWithinSecondsOfItsFirstUseOrOfAnEmptyLookUp() {
+        CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
+        assertThat(safety.trySend(9000)).isTrue();
+        assertThat(safety.trySend(10_000)).isFalse();
+        safety.onLookedUp(NO_ANSWER, 10_000, 15_000, WINDOW_MS);
+        assertThat(safety.trySend(15_000)).isFalse();
+        safety.onLookedUp(NOT_FOUND, 16_000, 17_000, WINDOW_MS);
+        assertThat(safety.trySend(26_000)).isTrue();
+        assertThat(safety.trySend(27_000)).isFalse();
+    }
+
+    @Test
+    void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
+        CallSafety inherited = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.EARLIER_LEADER);
+        CallSafety restored = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.LOST_CLUSTER);
+        assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS))
+                .isNull();
+        assertThat(inherited.trySend(60_000)).isFalse();
+        assertThat(inherited.doubt()).isEqualTo(Doubt.MISMATCH);
+        assertThat(restored.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS))
+                .isEqualTo(Outcome.Result.DECLINED);
+    }
+}

@@ -1,0 +1,96 @@
+package pay.tessaly.engine.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+
+/** What is taken from the gateway's own records, and what is refused. */
+class FeedReadingTest {
+    private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
+
+    private static HttpGateway.Endpoint answering(String body) {
+        return (_, _, then) -> then.accept(new Response(200, Headers.NONE, body.getBytes(UTF_8)));
+    }
+
+    @Test
+    void aChargebackThatASearchFindsStandsForItsCapture() {
+        String found = """
+                {"operations": [{"id": "op_back", "type": "chargeback", "status": "succeeded", "parent": "op_capture"}]}""";
+        List<GatewayResult> seen = new ArrayList<>();
+
+        new HttpGateway(List.of(answering(found)), "key", new References("test"), new CallTimeouts(new SteppedLoop()))
+                .search(
+                        new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "", ""),
+                        seen::add);
+
+        assertThat(seen).containsExactly(new GatewayResult.Decided(true, "op_capture"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "<html>down</html>", HEADER + "2,op,capture,r,,USD,5,t", HEADER + "1,op,capture,r,,USD,5"})
+    void anOddPageIsNeverTakenForTheEndOfTheFeed(String page) {
+        List<Iterator<Settlements.Row>> pages = new ArrayList<>();
+        new HttpSettlements(answering(page), "key").read(0, 10, pages::add, _ -> {});
+
+        assertThatThrownBy(() -> pages.getFirst().forEachRemaining(_ -> {})).isInstanceOf(MalformedException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            op,fee,,,USD,5                    | FEE                 | -5
+            op,bank_transfer,,,usd,-5         | BANK_TRANSFER       | -5
+            op,chargeback_reversal,r,p,USD,5  | CHARGEBACK_REVERSAL | 5
+            op,rolling_reserve,r,,USD,5       | UNKNOWN             | 0
+            op,fee,,,USD,-5                   | UNKNOWN             | 0
+            op,capture,r,,USD,-5              | UNKNOWN             | 0
+            op,capture,r,,USD,0.5             | UNKNOWN             | 0
+            op,capture,r,,dollars,5           | UNKNOWN             | 0
+            op,chargeback,r,,USD,5            | UNKNOWN             | 0
+            ,capture,r,,USD,5                 | UNKNOWN             | 0
+            """)
+    void noRowAndNoByteOrderMarkHidesTheNextRow(String row, Movement.Type type, long net) {
+        List<Movement> read = new ArrayList<>();
+        new HttpSettlements(answering('\uFEFF' + HEADER + "1," + row + ",t\n2,next,capture,r,,USD,7,t\n"), "key")
+                .read(0, 10, rows -> rows.forEachRemaining(each -> read.add(each.movement())), _ -> {});
+
+        assertThat(read).extracting(Movement::type).containsExactly(type, Movement.Type.CAPTURE);
+        assertThat(read).extracting(Movement::net).containsExactly(net, 7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "test",
+                "test:c",
+                "test::",
+                "test:c:c1:s",
+                "other:c:c1:s:1",
+                "test2:c:c1:s:1",
+                "test:q:c1:s:1",
+                "test:c:c#s:s:1",
+                "test:c:c/r:s:1",
+                "test:c::s:1",
+                "test:c:c1:s:1:2",
+                "test:c:c1:s:"
+            })
+    void aReferenceThatTheClusterDidNotMakeNamesNoSaga(String reference) {
+        assertThat(new References("test").parse(reference)).isNull();
+    }
+}

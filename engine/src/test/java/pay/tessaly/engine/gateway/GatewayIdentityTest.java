@@ -1,0 +1,95 @@
+package pay.tessaly.engine.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+
+class GatewayIdentityTest {
+    private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
+    private static final Response EMPTY = page("");
+    private static final Response REFUSAL = new Response(401, Headers.NONE, new byte[0]);
+
+    private final Map<String, String> settings =
+            new HashMap<>(clusterSettings("founded").settings());
+    private Response answer = Response.NO_ANSWER;
+
+    private static GatewaySettings clusterSettings(String address) {
+        return new GatewaySettings(List.of(address), 40_000, false);
+    }
+
+    private static Response page(String rows) {
+        return new Response(200, Headers.NONE, (HEADER + rows).getBytes(UTF_8));
+    }
+
+    private static Response startingWith(String id) {
+        return page("1," + id + ",capture,r,p,USD,5,2026-01-01T00:00:00Z\n");
+    }
+
+    private GatewayIdentity start(String address, Response given) {
+        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(answer);
+        return run(new GatewayIdentity(clusterSettings(address), 0, endpoint, "key", settings::put, () -> {}), given);
+    }
+
+    private GatewayIdentity run(GatewayIdentity identity, Response given) {
+        answer = given;
+        for (int seconds = 0; seconds < 5; seconds++) {
+            identity.attend(Map.copyOf(settings), FeatureLevel.LATEST, true);
+        }
+        return identity;
+    }
+
+    @Test
+    void everyStartNeedsTheFeedsFirstRowWhateverTheAddress() {
+        assertThat(start("founded", startingWith("op_1")).isProved()).isTrue();
+
+        assertThat(start("founded", startingWith("op_9")).fault()).contains("another settlement feed");
+        assertThat(start("founded", EMPTY).isProved()).isFalse();
+        assertThat(start("founded", Response.NO_ANSWER).isProved()).isFalse();
+        assertThat(start("renamed", startingWith("op_1")).isProved()).isTrue();
+    }
+
+    @Test
+    void anAddressThatNeverAnsweredCanBeReplaced() {
+        start("founded", Response.NO_ANSWER);
+
+        assertThat(start("corrected", EMPTY).isProved()).isTrue();
+        assertThat(start("founded", EMPTY).isProved()).isFalse();
+    }
+
+    @Test
+    void oneThatHasAnsweredCannotUntilThereIsAMark() {
+        start("founded", EMPTY);
+
+        GatewayIdentity other = start("other", EMPTY);
+
+        assertThat(other.isProved()).isFalse();
+        assertThat(other.fault()).contains("no payment has settled at founded");
+    }
+
+    @Test
+    void aRefusedKeyIsAFaultAndAnOutageIsNot() {
+        GatewayIdentity duringOutage = start("founded", Response.NO_ANSWER);
+        assertThat(duringOutage.wasTried()).isTrue();
+        assertThat(duringOutage.fault()).isEmpty();
+
+        assertThat(start("founded", REFUSAL).fault()).contains("refuses TPAY_GATEWAY_KEY");
+    }
+
+    @Test
+    void aKeyThatIsRefusedLaterIsAFaultUntilItWorksAgain() {
+        GatewayIdentity identity = start("founded", startingWith("op_1"));
+
+        identity.suspectKey();
+
+        assertThat(run(identity, REFUSAL).fault()).isNotEmpty();
+        assertThat(run(identity, Response.NO_ANSWER).fault()).isNotEmpty();
+        assertThat(run(identity, startingWith("op_1")).fault()).isEmpty();
+    }
+}

@@ -1,0 +1,75 @@
+package pay.tessaly.engine.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+
+class GatewaySchedulerTest {
+    private static final class SureLeader implements Leader {
+        @Override
+        public void propose(Encodable command) {}
+
+        @Override
+        public boolean holdsLease() {
+            return true;
+        }
+
+        @Override
+        public long backlogMs() {
+            return 0;
+        }
+
+        @Override
+        public boolean isDiskNearlyFull() {
+            return false;
+        }
+
+        @Override
+        public void later(long delayMs, Runnable task) {}
+
+        @Override
+        public byte[] image() {
+            return new byte[0];
+        }
+    }
+
+    /** A reactor that has settled nothing yet, and whose thousand calls all got this status. */
+    private static @Nullable String whyFullAfter(int status) {
+        var loop = new SteppedLoop();
+        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
+        var timeouts = new CallTimeouts(loop);
+        var capacity = new GatewayCapacity(0);
+        var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"), timeouts);
+        var scheduler = new GatewayScheduler(loop, gateway, capacity, timeouts, () -> 86_400_000, new Meters(loop));
+        var dispatcher = new CallDispatcher(scheduler, loop, new SureLeader(), () -> FeatureLevel.LATEST, _ -> {});
+        for (int i = 0; i < 1000; i++) {
+            dispatcher.start(new GatewayCall(
+                    new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
+        }
+        loop.runTimers();
+        return capacity.admit(Priority.AUTHORIZATION, 2, 900_000, 0);
+    }
+
+    @Test
+    void unansweredCallsStopNewWork() {
+        assertThat(whyFullAfter(0)).contains("isn't answering");
+    }
+
+    @Test
+    void callsThatTheLastLeaderStillHasRunningDoNot() {
+        assertThat(whyFullAfter(409)).isNull();
+    }
+}

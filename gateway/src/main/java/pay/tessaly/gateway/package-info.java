@@ -1,5 +1,0 @@
-/** The simulated payment gateway. */
-@NullMarked
-package pay.tessaly.gateway;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The gateway's behaviour, apart from sockets and real time, so that a seeded simulation can run it too. */
-@NullMarked
-package pay.tessaly.gateway.rules;
-
-import org.jspecify.annotations.NullMarked;

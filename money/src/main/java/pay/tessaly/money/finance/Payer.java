@@ -1,0 +1,11 @@
+package pay.tessaly.money.finance;
+
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Effects;
+
+/** Starts a run's payouts. */
+@FunctionalInterface
+public interface Payer {
+    /** The id must be unused. */
+    Payout start(String seller, String id, String currency, long amount, long nowMs, Effects effects);
+}

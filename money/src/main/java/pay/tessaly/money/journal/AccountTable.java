@@ -1,0 +1,132 @@
+package pay.tessaly.money.journal;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+
+/**
+ * Sellers' accounts in memory, as rows in a few large arrays. As objects they would cost a cache miss for each link, in
+ * every posting, checkpoint and collection.
+ */
+public final class AccountTable implements Encodable {
+    /** With an id as long as a UUID, and the arrays' spare room. */
+    public static final int BYTES_PER_ROW = 190;
+
+    static final int ABSENT = -1;
+
+    private static final int ROWS_PER_PAGE = Balances.ROWS_PER_PAGE;
+
+    /** Rows by the hash of their seller and currency. If a hash is taken, the next is used. */
+    private final Long2IntOpenHashMap rows = new Long2IntOpenHashMap();
+
+    private final List<long[]> pages = new ArrayList<>();
+
+    /** Each row's seller and currency, and where they end. */
+    private Encoder names = new Encoder();
+
+    private final IntArrayList nameEnds = IntArrayList.of(0);
+    private final Encoder wanted = new Encoder();
+
+    AccountTable() {
+        rows.defaultReturnValue(ABSENT);
+    }
+
+    int size() {
+        return rows.size();
+    }
+
+    int rowOf(String seller, String currency) {
+        return rows.get(hashOf(seller, currency));
+    }
+
+    @Nullable
+    SellerAccounts find(String seller, String currency) {
+        int row = rowOf(seller, currency);
+        return row == ABSENT ? null : view(row, seller, currency);
+    }
+
+    /** Adds a row for accounts that have none. */
+    SellerAccounts open(String seller, String currency) {
+        int row = rows.size();
+        rows.put(hashOf(seller, currency), row);
+        nameEnds.add(names.raw(wanted).size());
+        if (row % ROWS_PER_PAGE == 0) {
+            pages.add(new long[ROWS_PER_PAGE * SellerAccounts.WORDS]);
+        }
+        return view(row, seller, currency);
+    }
+
+    SellerAccounts get(int row) {
+        Decoder name = new Decoder(names.array(), nameEnds.getInt(row), nameEnds.getInt(row + 1));
+        return view(row, name.text(), name.text());
+    }
+
+    /** No row may be opened after this. The newest go first, so no other row's hash was displaced by theirs. */
+    List<SellerAccounts> removeLastPage() {
+        List<SellerAccounts> removed = new ArrayList<>();
+        for (int row = size() - 1; row >= (pages.size() - 1) * ROWS_PER_PAGE; row--) {
+            SellerAccounts accounts = get(row);
+            rows.remove(hashOf(accounts.seller(), accounts.currency()));
+            removed.add(accounts);
+        }
+        pages.removeLast();
+        return removed.reversed();
+    }
+
+    /** Frees the room of removed rows. */
+    void trim() {
+        rows.trim();
+        nameEnds.size(size() + 1);
+        nameEnds.trim();
+        int end = nameEnds.getInt(size());
+        names = new Encoder(end).raw(names.array(), 0, end);
+    }
+
+    /** The hash that these accounts have, or would get. It leaves their name in {@link #wanted}. */
+    private long hashOf(String seller, String currency) {
+        wanted.clear().text(seller).text(currency);
+        long hash = HashRange.hash(seller) + 31L * currency.hashCode();
+        while (!isFreeOrWanted(rows.get(hash))) {
+            hash++;
+        }
+        return hash;
+    }
+
+    private boolean isFreeOrWanted(int row) {
+        return row == ABSENT
+                || Arrays.equals(
+                        names.array(),
+                        nameEnds.getInt(row),
+                        nameEnds.getInt(row + 1),
+                        wanted.array(),
+                        0,
+                        wanted.size());
+    }
+
+    private SellerAccounts view(int row, String seller, String currency) {
+        return new SellerAccounts(
+                seller, currency, pages.get(row / ROWS_PER_PAGE), row % ROWS_PER_PAGE * SellerAccounts.WORDS);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            int nameStart = nameEnds.getInt(row);
+            view(row, "", "").writeNumbers(out.raw(names.array(), nameStart, nameEnds.getInt(row + 1) - nameStart));
+        }
+    }
+
+    void load(Decoder in) {
+        for (int left = in.count(); left > 0; left--) {
+            open(in.text(), in.text()).load(in);
+        }
+    }
+}

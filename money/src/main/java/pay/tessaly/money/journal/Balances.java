@@ -1,0 +1,132 @@
+package pay.tessaly.money.journal;
+
+import java.util.AbstractList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+
+/**
+ * What one shard's entries add up to: for each seller, and for the shard. Sellers' accounts are numbered in the order
+ * that they were opened. The first are in memory, and any beyond a limit are in the archive.
+ */
+public final class Balances implements Encodable {
+    /** How many accounts a cluster keeps in memory, shared among its ledger shards. Replicas must agree on it. */
+    public static final int IN_MEMORY = 1_500_000;
+
+    public static final int ROWS_PER_PAGE = 256;
+
+    private final AccountTable inMemory = new AccountTable();
+    private final ArchivedAccounts archived;
+    private final Map<String, Totals> byCurrency = new TreeMap<>();
+    private final int maxInMemory;
+    private boolean mayArchive;
+
+    Balances(Archive archive, int maxInMemory) {
+        archived = new ArchivedAccounts(archive);
+        this.maxInMemory = maxInMemory / ROWS_PER_PAGE * ROWS_PER_PAGE;
+    }
+
+    public void upgrade(FeatureLevel level) {
+        mayArchive = level.atLeast(FeatureLevel.V0_3);
+    }
+
+    public @Nullable SellerAccounts find(String seller, String currency) {
+        SellerAccounts accounts = inMemory.find(seller, currency);
+        return accounts != null ? accounts : archived.find(seller, currency);
+    }
+
+    SellerAccounts findOrOpen(String seller, String currency) {
+        SellerAccounts accounts = find(seller, currency);
+        if (accounts != null) {
+            return accounts;
+        }
+        // The archive's rows start on a page of their own.
+        boolean hasRoom = inMemory.size() < maxInMemory || inMemory.size() % ROWS_PER_PAGE != 0;
+        return !mayArchive || (hasRoom && archived.size() == 0)
+                ? inMemory.open(seller, currency)
+                : SellerAccounts.empty(seller, currency);
+    }
+
+    /** Adds an entry to its seller's accounts and to the shard's. {@link #save} must follow. */
+    void post(SellerAccounts accounts, Entry entry, long position) {
+        accounts.post(entry, position);
+        postTo(byCurrency, entry);
+    }
+
+    static void postTo(Map<String, Totals> byCurrency, Entry entry) {
+        byCurrency
+                .computeIfAbsent(entry.currency(), _ -> Totals.ofAllAccounts())
+                .post(entry);
+    }
+
+    /** An earlier release kept every account in memory, so each posting also moves a page of any excess out. */
+    void save(SellerAccounts posted) {
+        if (!posted.isInMemory()) {
+            if (posted.entries() == 1) {
+                archived.open(size(), posted);
+            }
+            archived.save(posted);
+        }
+        if (mayArchive && inMemory.size() > maxInMemory) {
+            archived.adopt((inMemory.size() - 1) / ROWS_PER_PAGE, inMemory.removeLastPage());
+            if (inMemory.size() == maxInMemory) {
+                inMemory.trim();
+            }
+        }
+    }
+
+    public int size() {
+        return inMemory.size() + archived.size();
+    }
+
+    /** One for each currency that the seller has used, in alphabetical order. */
+    public List<SellerAccounts> of(String seller) {
+        return byCurrency.keySet().stream()
+                .flatMap(currency -> Stream.ofNullable(find(seller, currency)))
+                .toList();
+    }
+
+    /** It only grows at its end, so an index into it stays good. */
+    public List<SellerAccounts> inOrderOpened() {
+        return new AbstractList<>() {
+            @Override
+            public SellerAccounts get(int row) {
+                return row < inMemory.size() ? inMemory.get(row) : archived.get(row, size());
+            }
+
+            @Override
+            public int size() {
+                return Balances.this.size();
+            }
+        };
+    }
+
+    Map<String, Totals> byCurrency() {
+        return Collections.unmodifiableMap(byCurrency);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        Journal.writeTotals(byCurrency, out);
+        if (mayArchive) {
+            archived.write(out);
+        }
+        inMemory.write(out);
+    }
+
+    void load(Decoder in) {
+        Journal.addTotals(in, byCurrency);
+        if (mayArchive) {
+            archived.load(in);
+        }
+        inMemory.load(in);
+    }
+}

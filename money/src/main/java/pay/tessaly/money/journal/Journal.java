@@ -1,0 +1,118 @@
+package pay.tessaly.money.journal;
+
+import java.util.Map;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Stored;
+
+/** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
+public final class Journal implements Encodable {
+    private final Archive archive;
+    private final Chain chain = new Chain();
+    private final Balances balances;
+    private final Days days;
+    private long lastPostedAtMs;
+    private long floorMs;
+
+    public Journal(Archive archive, int accountsInMemory) {
+        balances = new Balances(archive, accountsInMemory);
+        this.archive = archive;
+        days = new Days(archive);
+    }
+
+    /** Returns the entry's position. Times never go back, so that entries can be searched by them. */
+    public long post(Entry entry, long commandMs) {
+        long nowMs = Math.max(commandMs, floorMs);
+        if (Days.of(nowMs) > Days.of(lastPostedAtMs)) {
+            days.start(Days.of(nowMs), balances.byCurrency());
+        }
+        lastPostedAtMs = Math.max(lastPostedAtMs, nowMs);
+        SellerAccounts accounts = balances.findOrOpen(entry.seller(), entry.currency());
+        long position = archive.end();
+        PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
+        archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
+        balances.post(accounts, entry, position);
+        if (accounts.isAtMarker()) {
+            archive.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
+        }
+        if (chain.isFull()) {
+            archive.append(Stored.SEAL, Archive.NO_KEY, out -> out.bytes(chain.seal()));
+        }
+        if (entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty()) {
+            besideSales(entry.checkout()).add(out -> out.number(position));
+        }
+        balances.save(accounts);
+        return position;
+    }
+
+    /** No entry will ever be dated before this. */
+    public long closedBeforeMs() {
+        return Math.max(lastPostedAtMs, floorMs);
+    }
+
+    public void closeBefore(long timeMs) {
+        floorMs = Math.max(floorMs, timeMs);
+    }
+
+    /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. */
+    public Trail besideSales(String checkout) {
+        return Trail.named(archive, "c:" + checkout);
+    }
+
+    public SellerHistory history(String seller, String currency) {
+        SellerAccounts accounts = balances.find(seller, currency);
+        return new SellerHistory(archive, accounts == null ? SellerAccounts.empty(seller, currency) : accounts);
+    }
+
+    public Balances balances() {
+        return balances;
+    }
+
+    public Totals sellerTotals(String seller, String currency) {
+        SellerAccounts accounts = balances.find(seller, currency);
+        return accounts == null ? Totals.ofSeller() : accounts.totals();
+    }
+
+    /** For each currency, this shard's slice of each class of account. */
+    public Map<String, Totals> shardTotals() {
+        return balances.byCurrency();
+    }
+
+    /** @param day in UTC, counted from 1970 */
+    public Map<String, Totals> shardTotalsAtEndOf(long day) {
+        return days.atEndOf(day, shardTotals());
+    }
+
+    @Override
+    public void write(Encoder out) {
+        chain.write(out.number(lastPostedAtMs));
+        days.write(out);
+        balances.write(out);
+    }
+
+    public void load(Decoder in) {
+        lastPostedAtMs = in.number();
+        chain.load(in);
+        days.load(in);
+        balances.load(in);
+    }
+
+    /** Reads the start of what {@link #write} wrote. */
+    static Chain readChain(Decoder in) {
+        in.number();
+        Chain chain = new Chain();
+        chain.load(in);
+        return chain;
+    }
+
+    public static void writeTotals(Map<String, Totals> byCurrency, Encoder out) {
+        out.list(byCurrency.entrySet(), (each, to) -> each.getValue().write(to.text(each.getKey())));
+    }
+
+    /** Reads what {@link #writeTotals} wrote, and adds it to {@code byCurrency}. */
+    public static void addTotals(Decoder in, Map<String, Totals> byCurrency) {
+        in.list(from -> byCurrency.merge(from.text(), Totals.ofAllAccounts().load(from), Totals::add));
+    }
+}

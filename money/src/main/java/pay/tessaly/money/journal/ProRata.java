@@ -1,0 +1,57 @@
+package pay.tessaly.money.journal;
+
+import java.math.BigInteger;
+
+/**
+ * Shares an amount's fee and tax among its refunds, so that the running totals stay within one minor unit of
+ * proportional. Rounding each refund alone lets the errors add up. Rounding each total alone can put more fee and tax
+ * into a small refund than its amount. This is Balinski and Young's quota method, with fee, tax and the rest as parties.
+ */
+public final class ProRata {
+    private static final int FEE = 0;
+    private static final int TAX = 1;
+
+    private ProRata() {}
+
+    /** The split of the next {@code amount} of {@code whole}, of which {@code taken} is gone already. */
+    public static Split next(Split whole, Split taken, long amount) {
+        long[] weights = parties(whole);
+        long[] before = parties(taken);
+        long[] after = before.clone();
+        long total = taken.amount() + amount;
+        long left = amount;
+        for (int party = 0; party < weights.length; party++) {
+            long floor = product(weights[party], total)
+                    .divide(BigInteger.valueOf(whole.amount()))
+                    .longValueExact();
+            long owed = Math.clamp(floor - before[party], 0, left);
+            after[party] += owed;
+            left -= owed;
+        }
+        // At most two units are left. Each goes to a party below its quota: the one whose next unit is due soonest.
+        for (; left > 0; left--) {
+            int soonest = -1;
+            for (int party = 0; party < weights.length; party++) {
+                if (isLess(after[party], whole.amount(), weights[party], total)
+                        && (soonest < 0
+                                || isLess(after[party] + 1, weights[soonest], after[soonest] + 1, weights[party]))) {
+                    soonest = party;
+                }
+            }
+            after[soonest]++;
+        }
+        return new Split(amount, after[FEE] - before[FEE], after[TAX] - before[TAX]);
+    }
+
+    private static long[] parties(Split split) {
+        return new long[] {split.fee(), split.tax(), split.amount() - split.fee() - split.tax()};
+    }
+
+    private static boolean isLess(long a, long b, long c, long d) {
+        return product(a, b).compareTo(product(c, d)) < 0;
+    }
+
+    private static BigInteger product(long a, long b) {
+        return BigInteger.valueOf(a).multiply(BigInteger.valueOf(b));
+    }
+}

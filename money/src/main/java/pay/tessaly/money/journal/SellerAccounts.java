@@ -1,0 +1,97 @@
+package pay.tessaly.money.journal;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/** A seller's accounts in one currency, and the head of the list that their entries form: a view of one row. */
+public final class SellerAccounts implements Encodable {
+    private static final int ENTRIES = 0;
+    private static final int LAST_POSITION = 1;
+    private static final int TOTALS = 2;
+    static final int WORDS = TOTALS + Totals.SELLER_WORDS;
+
+    private final String seller;
+    private final String currency;
+    private final long[] words;
+    private final int start;
+
+    SellerAccounts(String seller, String currency, long[] words, int start) {
+        this.seller = seller;
+        this.currency = currency;
+        this.words = words;
+        this.start = start;
+    }
+
+    /** Accounts with no entries, which belong to no shard. */
+    static SellerAccounts empty(String seller, String currency) {
+        return new SellerAccounts(seller, currency, new long[WORDS], 0);
+    }
+
+    /** Otherwise it is a copy of a record in the archive. */
+    public boolean isInMemory() {
+        return words.length > WORDS;
+    }
+
+    void post(Entry entry, long position) {
+        totals().post(entry);
+        words[start + ENTRIES]++;
+        words[start + LAST_POSITION] = position;
+    }
+
+    long backBytesFrom(long position) {
+        return entries() == 0 ? 0 : position - lastPosition();
+    }
+
+    boolean isAtMarker() {
+        return entries() % Marker.EVERY == 0;
+    }
+
+    /** The key of the latest marker. */
+    String markerKey() {
+        return Marker.key(seller, currency, entries() / Marker.EVERY);
+    }
+
+    /** Shares the live totals. */
+    Marker marker(long postedAtMs) {
+        return new Marker(postedAtMs, lastPosition(), totals());
+    }
+
+    /** Empty for the entries that concern no seller. */
+    public String seller() {
+        return seller;
+    }
+
+    public String currency() {
+        return currency;
+    }
+
+    public Totals totals() {
+        return new Totals(words, start + TOTALS, Totals.SELLER_WORDS);
+    }
+
+    public long entries() {
+        return words[start + ENTRIES];
+    }
+
+    long lastPosition() {
+        return words[start + LAST_POSITION];
+    }
+
+    @Override
+    public void write(Encoder out) {
+        writeNumbers(out.text(seller).text(currency));
+    }
+
+    void writeNumbers(Encoder out) {
+        totals().write(out.number(entries()).number(lastPosition()));
+    }
+
+    /** Reads what follows the seller and the currency. */
+    SellerAccounts load(Decoder in) {
+        words[start + ENTRIES] = in.number();
+        words[start + LAST_POSITION] = in.number();
+        totals().load(in);
+        return this;
+    }
+}

@@ -1,0 +1,60 @@
+package pay.tessaly.money.journal;
+
+import java.math.BigInteger;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
+
+/** An amount in minor units, with the fee and the tax that are part of it. */
+public record Split(long amount, long fee, long tax) implements Encodable {
+    public static final long MAX_AMOUNT = 999_999_999_999L;
+
+    public Split {
+        Invariant.check(fee >= 0 && tax >= 0 && fee + tax <= amount, "fee and tax are parts of the amount");
+    }
+
+    public static Split whole(long amount) {
+        return new Split(amount, 0, 0);
+    }
+
+    /**
+     * The pro-rata share of {@code part}. Rounding fee and tax together, not each alone, keeps their sum within the
+     * amount both in the share and in what remains.
+     */
+    public Split share(long part) {
+        long taxShare = scale(tax, part);
+        return new Split(part, scale(fee + tax, part) - taxShare, taxShare);
+    }
+
+    public Split plus(Split other) {
+        return new Split(amount + other.amount, fee + other.fee, tax + other.tax);
+    }
+
+    public Split minus(Split other) {
+        return new Split(amount - other.amount, fee - other.fee, tax - other.tax);
+    }
+
+    private long scale(long value, long part) {
+        return BigInteger.valueOf(value)
+                .multiply(BigInteger.valueOf(part))
+                .divide(BigInteger.valueOf(amount))
+                .longValueExact();
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(amount).number(fee).number(tax);
+    }
+
+    public static Split read(Decoder in) {
+        long amount = in.number();
+        long fee = in.number();
+        long tax = in.number();
+        if (amount < 0 || fee < 0 || tax < 0 || tax > amount - fee) {
+            throw new MalformedException("fee and tax exceed the amount");
+        }
+        return new Split(amount, fee, tax);
+    }
+}

@@ -1,0 +1,57 @@
+package pay.tessaly.money.journal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * A list in the archive that is read newest first, and takes no memory. Adding costs a look-up and an index key, so it
+ * is for what is rare beside sales.
+ */
+public record Trail(Archive archive, String key) {
+    /** As this page's start, the newest item. As the next page's, that there is none. */
+    public static final long NONE = 0;
+
+    /** No id starts with this sign. */
+    public static Trail named(Archive archive, String name) {
+        return new Trail(archive, '~' + name);
+    }
+
+    public void add(Encodable value) {
+        long before = newest();
+        archive.append(Stored.TRAIL_LINK, key, out -> value.write(out.number(before)));
+    }
+
+    /** Gives a list of items, and then the start of the next page. {@code from} may come from a client. */
+    public Reply page(long from, int limit, Function<Decoder, Encodable> reader) {
+        if (from != NONE && !isLink(from)) {
+            return Verdict.BAD_CURSOR;
+        }
+        List<Encodable> items = new ArrayList<>();
+        long position = from == NONE ? newest() : from;
+        while (position != NONE && items.size() < limit) {
+            Decoder link = archive.read(position).value();
+            position = link.number();
+            items.add(reader.apply(link));
+        }
+        long next = position;
+        return Reply.of(out -> out.list(items, Encodable::write).number(next));
+    }
+
+    private long newest() {
+        Archive.Item item = archive.find(key);
+        return item == null ? NONE : item.position();
+    }
+
+    private boolean isLink(long position) {
+        return position < archive.end()
+                && archive.scan(position, _ -> false)
+                && archive.read(position).key().equals(key);
+    }
+}

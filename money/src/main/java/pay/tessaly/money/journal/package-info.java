@@ -1,0 +1,2 @@
+/** Entries, accounts and balances. */
+package pay.tessaly.money.journal;

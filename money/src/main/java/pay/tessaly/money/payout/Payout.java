@@ -1,0 +1,210 @@
+package pay.tessaly.money.payout;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.FinishTime;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+
+/**
+ * Pays a seller from their payable balance.
+ *
+ * <pre>
+ * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID ─ sent back by the bank ─► RETURNED
+ *    │                             └───── declined: give back ─► DECLINED
+ *    ├─ on hold ─► HELD
+ *    └─ not covered ─► INSUFFICIENT_FUNDS
+ * </pre>
+ */
+public final class Payout implements Saga {
+    /** In the binary form it comes before the phase, and is no phase's number. */
+    private static final int RETURNS_FOLLOW = 100;
+
+    public enum Phase {
+        PENDING,
+        PAID,
+        DECLINED,
+        INSUFFICIENT_FUNDS,
+        HELD,
+        RETURNED;
+
+        static final List<Phase> ALL = List.of(values());
+    }
+
+    private final String seller;
+    private final String id;
+    private final String currency;
+    private final long amount;
+    private final long createdAtMs;
+    private Phase phase = Phase.PENDING;
+    private Step step = new Step();
+    private long finishedAtMs = FinishTime.UNKNOWN;
+
+    /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
+    private int returns;
+
+    private long returnedAmount;
+
+    public Payout(String seller, String id, String currency, long amount, long createdAtMs) {
+        this.seller = seller;
+        this.id = id;
+        this.currency = currency;
+        this.amount = amount;
+        this.createdAtMs = createdAtMs;
+    }
+
+    /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
+    public void start(Journal journal, boolean onHold, Effects effects) {
+        if (onHold) {
+            phase = Phase.HELD;
+            return;
+        }
+        if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount)) < 0) {
+            phase = Phase.INSUFFICIENT_FUNDS;
+            return;
+        }
+        reserve(journal);
+        forEachOpenCall(effects::opened);
+    }
+
+    public void reserve(Journal journal) {
+        journal.post(entry(EntryKind.PAYOUT_RESERVED, ""), createdAtMs);
+        step.open(createdAtMs);
+    }
+
+    public boolean settle(Outcome outcome, Journal journal, long nowMs, Effects effects) {
+        if (!step.settle(outcome, nowMs)) {
+            return false;
+        }
+        if (step.hasSucceeded()) {
+            phase = Phase.PAID;
+            journal.post(entry(EntryKind.PAYOUT_PAID, step.operation()), nowMs);
+        } else if (step.isDeclined()) {
+            phase = Phase.DECLINED;
+            journal.post(entry(EntryKind.PAYOUT_FAILED, ""), nowMs);
+        }
+        forEachOpenCall(effects::opened);
+        return true;
+    }
+
+    public void markFinished(long nowMs) {
+        finishedAtMs = Math.max(createdAtMs, nowMs);
+    }
+
+    public void markReturned() {
+        Invariant.check(phase == Phase.PAID, "only a paid payout comes back");
+        phase = Phase.RETURNED;
+    }
+
+    public boolean lacksReturnedAmount() {
+        return phase == Phase.RETURNED && returns == 0;
+    }
+
+    public void setFirstReturn(long part) {
+        returns = 1;
+        returnedAmount = part;
+    }
+
+    public void addReturn(long part) {
+        Invariant.check(part <= returnable(), "no more comes back than was paid");
+        phase = Phase.RETURNED;
+        returns++;
+        returnedAmount += part;
+    }
+
+    /** How much the bank can still send back. */
+    public long returnable() {
+        return phase == Phase.PAID || returns > 0 ? amount - returnedAmount : 0;
+    }
+
+    /** It is 0 if unknown. */
+    public long returnedAmount() {
+        return returnedAmount;
+    }
+
+    private Entry entry(EntryKind kind, String operation) {
+        return new Entry(kind, seller, currency, Split.whole(amount), "", id, operation);
+    }
+
+    @Override
+    public void forEachOpenCall(Consumer<GatewayCall> action) {
+        if (step.isOpen()) {
+            action.accept(step.call(OperationRef.Kind.PAYOUT, seller, id, amount, currency, ""));
+        }
+    }
+
+    @Override
+    public String key() {
+        return Saga.key(seller, id);
+    }
+
+    @Override
+    public int version() {
+        return phase == Phase.RETURNED ? 2 + Math.max(1, returns) : Saga.super.version();
+    }
+
+    @Override
+    public boolean isFinal() {
+        return phase != Phase.PENDING;
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public String currency() {
+        return currency;
+    }
+
+    public long amount() {
+        return amount;
+    }
+
+    public long createdAtMs() {
+        return createdAtMs;
+    }
+
+    /** When it was paid or failed, or {@link FinishTime#UNKNOWN}. */
+    public long finishedAtMs() {
+        return step.isUnused() ? createdAtMs : finishedAtMs;
+    }
+
+    public Step step() {
+        return step;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.text(currency).number(amount).number(createdAtMs);
+        if (returns > 0) {
+            out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount);
+        }
+        step.write(FinishTime.write(finishedAtMs, out).choice(phase));
+    }
+
+    public static Payout read(String key, Decoder in) {
+        Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), in.number());
+        if (in.fork().number() == RETURNS_FOLLOW) {
+            in.number();
+            payout.returns = in.count();
+            payout.returnedAmount = in.number();
+        }
+        payout.finishedAtMs = FinishTime.read(in);
+        payout.phase = in.choice(Phase.ALL);
+        payout.step = Step.read(in);
+        return payout;
+    }
+}

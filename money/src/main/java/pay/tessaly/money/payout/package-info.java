@@ -1,0 +1,2 @@
+/** The payout saga. */
+package pay.tessaly.money.payout;

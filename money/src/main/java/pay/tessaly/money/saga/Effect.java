@@ -1,0 +1,16 @@
+package pay.tessaly.money.saga;
+
+/** One thing that a committed command asks of the outside world. A new leader works them all out again from the state. */
+public sealed interface Effect {
+    record CallOpened(GatewayCall call) implements Effect {}
+
+    record CallSettled(OperationRef ref) implements Effect {}
+
+    /** The next attempt at this open call would be for another amount, so this one had better not be sent. */
+    record CallOutdated(OperationRef ref) implements Effect {}
+
+    record SagaChanged(Saga saga) implements Effect {}
+
+    /** The outbox has new entries. */
+    record EntriesQueued() implements Effect {}
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>pay.tessaly</groupId>
+    <artifactId>tessaly-pay</artifactId>
+    <version>0.2.2</version>
+  </parent>
+
+  <artifactId>tessaly-node</artifactId>
+  <description>Wires one node together, and runs it on real sockets and files.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

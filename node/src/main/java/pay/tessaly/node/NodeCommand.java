@@ -1,0 +1,187 @@
+package pay.tessaly.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.Security;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.api.console.SandboxRoutes;
+import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.io.Fatal;
+import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.io.NettyLoop;
+import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.io.Scheduling;
+import pay.tessaly.cluster.io.Workers;
+import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.cluster.store.Format;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.metrics.Metric;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.HttpServer;
+import pay.tessaly.http.Identity;
+import pay.tessaly.http.Protocol;
+import pay.tessaly.http.ReloadingSslContext;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs a {@link Server} on real sockets and files. */
+@Command(
+        name = "node",
+        description =
+                "Run one node of a cluster. Its secrets are TPAY_ADMIN_KEY, TPAY_CLUSTER_SECRET, TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final long LEAVE_STEP_NS = 100_000_000;
+    private static final int MAX_LEAVE_STEPS = 50;
+
+    /** After its last shard is handed over: time for load balancers to notice. */
+    private static final long LINGER_NS = 1_200_000_000;
+
+    private static final Duration DRAIN = Duration.ofSeconds(2);
+
+    @Mixin
+    private NodeOptions options;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Running node;
+        try {
+            node = start();
+        } catch (IllegalArgumentException | UncheckedIOException | Format.UnknownVersionException refusal) {
+            System.err.println("tpay node: " + refusal.getMessage());
+            return 1;
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node)));
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private record Running(Node node, HttpServer http) {}
+
+    private Running start() {
+        // The JVM would remember a name's address for 30 s, and that it has none for 10.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        ServerConfig config = options.config();
+        Identity clients = options.towardsClients();
+        Identity peers = options.towardsPeers();
+        InetSocketAddress http = options.local(options.http, clients);
+        InetSocketAddress listen = options.local(options.listen, peers);
+        ReloadingSslContext httpTls = clients == null ? null : clients.forHttp();
+        ReloadingSslContext accepting = peers == null ? null : peers.forAcceptingPeers();
+        PeerNetwork.Tls peerTls =
+                peers == null || accepting == null ? null : new PeerNetwork.Tls(accepting, peers.forDiallingPeers());
+        EventLoopGroup group = EventLoops.create("reactor", options.loops);
+        List<EventLoop> loops = new ArrayList<>();
+        group.forEach(loop -> loops.add((EventLoop) loop));
+        loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));
+        PeerNetwork network = new PeerNetwork(
+                loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), peerTls);
+        Host host = new Host(
+                loops.stream().<Loop>map(NettyLoop::new).toList(),
+                network,
+                new FileDisk(options.data),
+                Workers.prompt("log"),
+                () -> Workers.yielding("shard"));
+        Server server = new Server(
+                config,
+                host,
+                reactor -> options.gateways.stream()
+                        .map(url -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED))
+                        .toList(),
+                (reactor, origin) -> new HttpReceiver(client(loops.get(reactor), origin, Protocol.HTTP_1_1)),
+                SandboxRoutes.at(
+                        System.getenv(SandboxRoutes.URL_VARIABLE),
+                        config.adminKey(),
+                        url -> loops.stream()
+                                .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
+                                .toList()));
+        watchExpiry(server, httpTls, "clients");
+        watchExpiry(server, accepting, "nodes");
+        acceptLossIfNamed(config.node().lossConsent(), host, server.node());
+        network.require(server.node()::requiredLevel);
+        network.listen(group, listen, server.node()::receive);
+        HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
+        server.node().start();
+        Scheduling.lowerCompilersOnceWarm();
+        LOG.info(
+                "node {} serves clients at {} and nodes at {}, on {} cores",
+                options.name,
+                options.http,
+                options.listen,
+                options.loops);
+        return new Running(server.node(), served);
+    }
+
+    private void acceptLossIfNamed(LossConsent consent, Host host, Node node) {
+        if (consent.redeem(host.disk(), options.acceptedLosses)) {
+            LOG.warn("the loss of data that halted this node's shards is accepted");
+            consent.grant(node.view(), options.name);
+        } else if (!options.acceptedLosses.isEmpty()) {
+            LOG.warn("--accept-data-loss has no effect, since it lacks the name from this node's last run");
+        }
+    }
+
+    private static void watchExpiry(Server server, @Nullable ReloadingSslContext tls, String shownTo) {
+        if (tls != null) {
+            server.meters()
+                    .reactors()
+                    .getFirst()
+                    .watch(readings -> readings.add(
+                            Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS,
+                            tls.expiry().getEpochSecond(),
+                            shownTo));
+        }
+    }
+
+    private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
+        return new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
+    }
+
+    private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
+        return client(loop, url, protocol)::send;
+    }
+
+    private record HttpReceiver(HttpClient client) implements Receiver {
+        @Override
+        public void send(Request request, long timeoutMs, Consumer<Response> then) {
+            client.send(request, timeoutMs, then);
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+
+    private static void leave(Running running) {
+        Node node = running.node;
+        LOG.info("handing over this node's shards before it stops");
+        int stuckSteps = 0;
+        while (stuckSteps < MAX_LEAVE_STEPS && !node.leave()) {
+            LockSupport.parkNanos(LEAVE_STEP_NS);
+            stuckSteps += node.hasPacedLeaving() ? 0 : 1;
+        }
+        LockSupport.parkNanos(LINGER_NS);
+        running.http.drain(DRAIN);
+        // The C++ runtime's exit handlers would free RocksDB under the threads that still use it.
+        Runtime.getRuntime().halt(0);
+    }
+}

@@ -1,0 +1,217 @@
+package pay.tessaly.node;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.console.SandboxRoutes;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.config.NodeConfig;
+import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Identity;
+import picocli.CommandLine.Option;
+
+/** The flags and secrets of {@code tpay node}. A wrong one throws {@link IllegalArgumentException} and names the cause. */
+final class NodeOptions {
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})([smhd])");
+
+    private static final int MIN_ADMIN_KEY_CHARS = 16;
+
+    /** More loops than this only make smaller batches. */
+    private static final int MAX_DEFAULT_LOOPS = 8;
+
+    @Option(names = "--name", required = true, description = "The node's lasting name.")
+    String name;
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "The folder that it keeps its state in.")
+    Path data;
+
+    @Option(names = "--http", required = true, paramLabel = "HOST:PORT", description = "Where clients connect.")
+    String http;
+
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "Where other nodes connect.")
+    String listen;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "How other nodes reach --listen (default: --listen).")
+    @Nullable
+    String advertise;
+
+    @Option(
+            names = "--join",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The advertised addresses of a few members.")
+    List<String> join;
+
+    @Option(
+            names = "--gateway",
+            required = true,
+            split = ",",
+            paramLabel = "URL",
+            description = "The card gateway. The number and order of several are fixed by init.")
+    List<URI> gateways;
+
+    @Option(
+            names = "--gateway-key-ttl",
+            defaultValue = "24h",
+            paramLabel = "TIME",
+            description =
+                    "How long the gateway remembers keys (default: ${DEFAULT-VALUE}, as its protocol says). Too long a time risks double charges.")
+    String keyTtl;
+
+    @Option(names = "--zone", defaultValue = "", description = "Replicas of a shard are kept in different zones.")
+    String zone;
+
+    @Option(
+            names = "--roles",
+            split = ",",
+            defaultValue = "orchestrator,ledger",
+            paramLabel = "ROLE",
+            description = "What it hosts (default: ${DEFAULT-VALUE}).")
+    List<String> roles;
+
+    @Option(
+            names = "--tls",
+            paramLabel = "DIR",
+            description = "This node's folder from `tpay certs`: TLS for clients, and mutual TLS between nodes.")
+    @Nullable
+    Path tls;
+
+    @Option(
+            names = "--http-tls",
+            paramLabel = "DIR",
+            description = "Another tls.crt and tls.key to show to clients (default: --tls).")
+    @Nullable
+    Path httpTls;
+
+    @Option(names = "--insecure", description = "Allow plain text on an address other than loopback.")
+    boolean insecure;
+
+    @Option(
+            names = "--accept-data-loss",
+            arity = "0..1",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "Let halted shards go on from what is left of their data. The log of the node's last run gives the NAME, which works once.")
+    List<String> acceptedLosses = new ArrayList<>();
+
+    @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
+    boolean accessLog;
+
+    final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
+
+    ServerConfig config() {
+        require(Ids.isValid(name), "--name must be 1 to 64 characters of A-Za-z0-9_.-");
+        require(ShardKinds.ALL.containsAll(roles), "--roles takes orchestrator, ledger or both");
+        gateways.forEach(url -> require(
+                url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
+                "--gateway must be an http or https URL, not " + url));
+        gateways.forEach(url -> require(
+                insecure || "https".equals(url.getScheme()) || isLoopback(new InetSocketAddress(url.getHost(), 0)),
+                "--gateway " + url + " would carry plain text over the network; use https, or pass --insecure"));
+        String address = advertise == null ? listen : advertise;
+        require(
+                !Set.of("0.0.0.0", "[::]").contains(PeerNetwork.parse(address).getHostString()),
+                "other nodes can't reach " + address + "; set --advertise");
+        join.forEach(PeerNetwork::parse);
+        Member self = new Member(name, address, zone, roles, loops, Member.State.ACTIVE);
+        return new ServerConfig(
+                new NodeConfig(
+                        self,
+                        join,
+                        new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
+                        NodeConfig.LOG_SEGMENT_BYTES,
+                        GatewaySettings.of(gateways, keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
+                        FeatureLevel.LATEST),
+                adminKey(),
+                secret("TPAY_GATEWAY_KEY"),
+                new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
+                keyTtlMs(),
+                new Seal(secret("TPAY_CLUSTER_SECRET")),
+                accessLog);
+    }
+
+    /** An address to listen on. */
+    InetSocketAddress local(String address, @Nullable Identity identity) {
+        InetSocketAddress written = PeerNetwork.parse(address);
+        InetSocketAddress resolved = new InetSocketAddress(written.getHostString(), written.getPort());
+        require(!resolved.isUnresolved(), "the host of " + address + " is unknown");
+        require(
+                insecure || identity != null || isLoopback(resolved),
+                address + " would carry plain text over the network; use --tls, or pass --insecure");
+        return resolved;
+    }
+
+    private static boolean isLoopback(InetSocketAddress address) {
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
+    @Nullable
+    Identity towardsPeers() {
+        return tls == null ? null : new Identity(tls);
+    }
+
+    @Nullable
+    Identity towardsClients() {
+        return httpTls == null ? towardsPeers() : new Identity(httpTls);
+    }
+
+    private long keyTtlMs() {
+        Matcher parts = DURATION.matcher(keyTtl);
+        require(parts.matches(), "--gateway-key-ttl is a time such as 40s, 15m or 24h");
+        TimeUnit unit = List.of(TimeUnit.SECONDS, TimeUnit.MINUTES, TimeUnit.HOURS, TimeUnit.DAYS)
+                .get("smhd".indexOf(parts.group(2)));
+        long ttlMs = unit.toMillis(Long.parseLong(parts.group(1)));
+        require(
+                ttlMs >= GatewayScheduler.MIN_KEY_TTL_MS,
+                "--gateway-key-ttl must be at least 40s, since a request can be held up for 30");
+        return ttlMs;
+    }
+
+    private static String adminKey() {
+        String key = secret("TPAY_ADMIN_KEY");
+        require(
+                key.strip().length() >= MIN_ADMIN_KEY_CHARS,
+                "TPAY_ADMIN_KEY must have at least " + MIN_ADMIN_KEY_CHARS
+                        + " characters; make one with `openssl rand -hex 24`");
+        return key;
+    }
+
+    static String secret(String variable) {
+        String value = Objects.requireNonNullElse(System.getenv(variable), "");
+        require(!value.isBlank(), "set " + variable + " in the environment");
+        return value;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package pay.tessaly.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.access.CallbackSecrets;
+import pay.tessaly.api.access.KeyRoutes;
+import pay.tessaly.api.backup.BackupRoutes;
+import pay.tessaly.api.backup.RestoreRoutes;
+import pay.tessaly.api.console.ConsoleRoutes;
+import pay.tessaly.api.events.EventFeed;
+import pay.tessaly.api.events.WebhookRoutes;
+import pay.tessaly.api.finance.AdjustmentRoutes;
+import pay.tessaly.api.finance.BalanceRoutes;
+import pay.tessaly.api.finance.HoldRoutes;
+import pay.tessaly.api.finance.JournalExport;
+import pay.tessaly.api.finance.RunRoutes;
+import pay.tessaly.api.finance.StatementRoutes;
+import pay.tessaly.api.finance.TaxRoutes;
+import pay.tessaly.api.finance.VerifyRoute;
+import pay.tessaly.api.openapi.OpenApi;
+import pay.tessaly.api.operations.ClusterRoutes;
+import pay.tessaly.api.operations.IntakeRoutes;
+import pay.tessaly.api.operations.NodeRoutes;
+import pay.tessaly.api.payments.CallbackRoute;
+import pay.tessaly.api.payments.PaymentRoutes;
+import pay.tessaly.api.payments.ResentTransfers;
+import pay.tessaly.api.reconcile.BreakRoutes;
+import pay.tessaly.api.reconcile.LateFactRoute;
+import pay.tessaly.api.reconcile.StatusRoute;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.engine.metrics.NodeMeters;
+
+/** Every call of the API. A request is matched against them in order, so payments and callbacks come first. */
+final class Routes {
+    private Routes() {}
+
+    static List<Route> of(
+            ServerConfig config, Node node, NodeMeters meters, ResentTransfers resent, List<Route> sandbox) {
+        List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
+        CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
+        routes.add(new CallbackRoute(callbackSecrets).route());
+        routes.add(callbackSecrets.route());
+        routes.addAll(KeyRoutes.ALL);
+        routes.addAll(IntakeRoutes.ALL);
+        routes.addAll(BackupRoutes.ALL);
+        routes.addAll(RestoreRoutes.ALL);
+        routes.addAll(BalanceRoutes.ALL);
+        routes.addAll(StatementRoutes.ALL);
+        routes.addAll(RunRoutes.ALL);
+        routes.addAll(HoldRoutes.ALL);
+        routes.addAll(TaxRoutes.ALL);
+        routes.addAll(AdjustmentRoutes.ALL);
+        routes.add(VerifyRoute.ROUTE);
+        routes.add(JournalExport.route());
+        routes.addAll(new NodeRoutes(node, meters).routes());
+        routes.addAll(new ClusterRoutes(node).routes());
+        routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
+        routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
+        routes.addAll(BreakRoutes.ALL);
+        routes.addAll(new WebhookRoutes(config.seal()).routes());
+        routes.add(OpenApi.route(routes));
+        return routes.stream().map(OpenApi::strict).toList();
+    }
+}

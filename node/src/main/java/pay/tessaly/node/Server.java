@@ -1,0 +1,162 @@
+package pay.tessaly.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Api;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.events.EventViews;
+import pay.tessaly.api.payments.ResentTransfers;
+import pay.tessaly.backoffice.events.EventsExtension;
+import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.backoffice.reconcile.ReconcileExtension;
+import pay.tessaly.base.Archive;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.gateway.CallTimeouts;
+import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.GatewayWatch;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.metrics.NodeMeters;
+import pay.tessaly.engine.recovery.Standby;
+import pay.tessaly.http.Handler;
+import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Reconciliation;
+
+/** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
+public final class Server {
+    private final ServerConfig config;
+    private final IntFunction<List<HttpGateway.Endpoint>> endpoints;
+    private final Map<Integer, GatewayScheduler> desks = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
+    private final Receiver.Factory receivers;
+    private final Executor feedSorter;
+    private final Semaphore verifying = new Semaphore(1);
+    private final GatewayCapacity gatewayCapacity;
+    private final NodeMeters meters;
+    private final Node node;
+    private final @Nullable GatewayWatch watch;
+    private final Api api;
+    private final List<Route> routes;
+
+    /** @param endpoints gives each reactor its own clients for the gateway's addresses */
+    public Server(
+            ServerConfig config,
+            Host host,
+            IntFunction<List<HttpGateway.Endpoint>> endpoints,
+            Receiver.Factory receivers) {
+        this(config, host, endpoints, receivers, List.of());
+    }
+
+    /** @param sandbox the routes that only the nodes of {@code tpay up} have */
+    public Server(
+            ServerConfig config,
+            Host host,
+            IntFunction<List<HttpGateway.Endpoint>> endpoints,
+            Receiver.Factory receivers,
+            List<Route> sandbox) {
+        this.config = config;
+        this.endpoints = endpoints;
+        this.receivers = receivers;
+        feedSorter = host.workers().get();
+        gatewayCapacity = new GatewayCapacity(host.loops().getFirst().nowMs());
+        meters = new NodeMeters(host);
+        node = new Node(
+                config.node(),
+                host,
+                (reactor, shard, archive) -> StateMachines.create(
+                        new ShardContext(reactor, shard, archive, schedulerOf(reactor)),
+                        verifying,
+                        books -> extensions(reactor, shard, archive, books)));
+        watch = config.node().clusterSettings() instanceof GatewaySettings clusterSettings
+                ? new GatewayWatch(clusterSettings, node.reactors().getFirst(), endpoints.apply(0), config.gatewayKey())
+                        .start()
+                : null;
+        routes = Routes.of(
+                config,
+                node,
+                meters,
+                new ResentTransfers(reactor -> schedulerOf(reactor).gateway()),
+                sandbox);
+        api = new Api(node, config.adminKey(), routes);
+    }
+
+    /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
+    private GatewayScheduler schedulerOf(Reactor reactor) {
+        return desks.computeIfAbsent(reactor.index(), index -> {
+            References references = new References(reactor.view().placement().clusterName());
+            CallTimeouts timeouts = new CallTimeouts(reactor.loop());
+            return new GatewayScheduler(
+                    reactor.loop(),
+                    new HttpGateway(endpointsOf(reactor), config.gatewayKey(), references, timeouts),
+                    gatewayCapacity,
+                    timeouts,
+                    () -> GatewaySettings.agreedKeyTtlMs(
+                            config.gatewayKeyTtlMs(), reactor.view().placement().settings()),
+                    meters.of(reactor));
+        });
+    }
+
+    /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
+    private List<StateMachineExtension> extensions(Reactor reactor, Shard shard, Archive archive, Books books) {
+        List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsAt(endpointsOf(reactor)));
+        return List.of(
+                new ReconcileExtension(
+                        reactor,
+                        shard,
+                        archive,
+                        new Reconciliation(shard.id(), archive, books),
+                        settlements,
+                        feedSorter,
+                        meters.of(reactor)),
+                new EventsExtension(reactor, shard, archive, config.seal(), receivers, EventViews::forWebhook));
+    }
+
+    private List<HttpGateway.Endpoint> endpointsOf(Reactor reactor) {
+        List<HttpGateway.Endpoint> fresh = endpoints.apply(reactor.index()).stream()
+                .map(endpoint -> Standby.guard(reactor, endpoint))
+                .toList();
+        return watch == null
+                ? fresh
+                : IntStream.range(0, fresh.size())
+                        .mapToObj(place -> watch.guard(place, reactor, fresh.get(place)))
+                        .toList();
+    }
+
+    private List<Settlements> feedsAt(List<HttpGateway.Endpoint> gateways) {
+        return gateways.stream()
+                .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
+                .toList();
+    }
+
+    public NodeMeters meters() {
+        return meters;
+    }
+
+    public List<Route> routes() {
+        return routes;
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    /** The API, for requests that arrive on this reactor. */
+    public Handler handler(int reactor) {
+        return api.on(node.reactors().get(reactor), meters.reactors().get(reactor), config.accessLog());
+    }
+}

@@ -1,0 +1,13 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# The finance team's work.
+plant hold-ignored finance finance/Holds 'return stopAll() || !on(seller).isEmpty();' 'return stopAll();'
+plant tax-remitted-twice finance finance/Remittances 'remitted.add(BigInteger.valueOf(asked.amount()))' 'BigInteger.valueOf(asked.amount())'
+plant adjusted-twice finance finance/Adjustments 'known != null' false
+plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
+
+# The books.
+plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.ownerOf(key), seller, context);' ''
+plant won-before-lost reconcile reconcile/Matching '!awaitsChargeback(fact)' true
+plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount

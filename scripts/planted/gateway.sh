@@ -1,0 +1,41 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+plant admit-every-capture capture-burst admission/ShardAdmission \
+  'admit(false, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L)' null
+plant run-takes-all payout-run admission/ShardAdmission 'gateway.takeSpare(wanted, loop.nowMs())' wanted
+plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 30_000' 'MAX_MS = 5000'
+plant strays-are-a-limit stray-refusals admission/AdaptiveRateLimit 'MAX_STRAY_SHARE = 0.6' 'MAX_STRAY_SHARE = -1'
+plant poll-without-end pending-payouts gateway/PollSchedule 'pendingAnswers <= PROMPT_POLLS' true 'ageMs / 2' 0L
+plant no-fsync faults store/Segments 'file.sync();' ''
+plant no-fence faults gateway/InFlightCall '!dispatcher.leader().holdsLease()' false
+plant new-key-on-retry faults gateway/HttpGateway 'References.key(' '++sent + References.key(' \
+  'private final References references;' 'private final References references; private int sent;'
+plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
+plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
+
+# The console.
+plant call-not-driven console gateway/CallDispatcher 'calls.add(inFlightCall' 'if (!inFlightCall.isOver()) calls.add(inFlightCall'
+
+# Storage, reads and the gateway's keys.
+plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
+  'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
+plant history-not-synced faults store/ShardStore 'file().sync();' ''
+plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
+plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''
+plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
+plant give-up-unproved rejections gateway/CallSafety 'lastSentMs + profile.inFlightMs() + lagMs()' lastSentMs
+plant adopt-any-amount early-resend gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
+plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
+plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
+
+# A gateway that breaks its word.
+plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
+plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
+plant trust-search-lag broken-bounds gateway/CallSafety 'else if (isIrreversible())' 'else if (false)' 'canaries.due(ref, nowMs)' null
+plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
+plant search-for-capture broken-bounds gateway/HttpGateway 'PROFILE.needsSearch(call.ref().kind())' true
+plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
+plant forget-first-reversal broken-bounds gateway/InFlightCall 'made.succeeded() ? made' 'false ? made'
+plant no-canary stuck-calls gateway/CallSafety 'canaries.due(ref, nowMs)' null
+plant fail-while-unanswered stuck-calls gateway/CallSafety 'copyUnanswered || origin != Origin.NOBODY' false

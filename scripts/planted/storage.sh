@@ -1,0 +1,12 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Damage and wrong folders.
+plant no-position-salt damaged-histories store/HistoryChecksums 'Frames.salt(historyId, position + at)' 'Frames.salt(historyId, 0)' \
+  'Frames.salt(historyId, position)' 'Frames.salt(historyId, 0)'
+plant no-scrub damaged-histories store/Scrubber 'else if (from < upTo)' 'else if (false)'
+plant repair-waits-for-load damaged-histories store/ShardStore 'history == null ? checkpointedEnd' 'history == null ? 0'
+plant damage-taken-for-torn damaged-logs store/LogReader 'expected >= proven' true 'listener.onGap(Math.max(reached, from), position);' ''
+plant loss-forgotten damaged-logs store/ShardLog 'return state.lost;' 'return LogPosition.EMPTY;'
+plant no-lineage wrong-folder store/Lineage 'List<LogPosition> theirs = other.positions();' 'List<LogPosition> theirs = null; if (true) return false;'
+plant no-probation wrong-folder replica/LineageCheck 'allowsAll = false;' ''

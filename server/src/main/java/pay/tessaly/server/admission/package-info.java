@@ -1,5 +1,0 @@
-/** Decides whether a node has time for new work, from how long that work would wait. */
-@NullMarked
-package pay.tessaly.server.admission;
-
-import org.jspecify.annotations.NullMarked;

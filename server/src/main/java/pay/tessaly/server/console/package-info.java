@@ -1,2 +1,0 @@
-/** The web console's files, and the calls that show what the cluster is doing right now. */
-package pay.tessaly.server.console;

@@ -1,2 +1,0 @@
-/** Talks to the card gateway, and drives each call to a definite outcome. */
-package pay.tessaly.server.gateway;

@@ -1,2 +1,0 @@
-/** The server's one set-up of Jackson. */
-package pay.tessaly.server.json;

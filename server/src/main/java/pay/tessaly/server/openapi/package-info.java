@@ -1,2 +1,0 @@
-/** The API's description of itself. */
-package pay.tessaly.server.openapi;

@@ -1,0 +1,188 @@
+import { spawn } from "node:child_process";
+import { randomBytes, randomInt } from "node:crypto";
+import { once } from "node:events";
+import { appendFileSync, closeSync, openSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import { Relays } from "./relays.mjs";
+import { isOk, request, until } from "./tools.mjs";
+
+/** @typedef {import("node:child_process").ChildProcess} Child */
+/** @typedef {{kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
+
+export const TPAY = fileURLToPath(new URL("../../tpay", import.meta.url));
+const PORTS = { gateway: 9400, http: 9410, listen: 9420, relay: 9430, webhook: 9440 };
+const secret = () => randomBytes(24).toString("base64");
+
+/** One cluster and its gateway, as real processes. Nodes are named n1, n2 and so on. */
+export class Rig {
+  /** A loopback address of its own, so that no other program takes a killed node's ports. */
+  host = `127.${64 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
+  gatewayUrl = `http://${this.host}:${PORTS.gateway}`;
+  webhookPort = PORTS.webhook;
+  env = {
+    ...process.env,
+    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1",
+    TPAY_LIB: process.env.TPAY_LIB ?? "",
+    TPAY_KEY: "",
+    TPAY_ADMIN_KEY: secret(),
+    TPAY_CLUSTER_SECRET: secret(),
+    TPAY_GATEWAY_KEY: secret(),
+    TPAY_WEBHOOK_SECRET: `whsec_${secret()}`,
+  };
+  /** @type {Set<Child>} */
+  children = new Set();
+  /** The nodes that clients call, alive or not. @type {Map<string, Child>} */
+  nodes = new Map();
+  /** Processes that ended without being told to. @type {string[]} */
+  deaths = [];
+  /** @type {Relays | undefined} */
+  relays;
+
+  /** @param {string} folder */
+  constructor(folder) {
+    this.folder = folder;
+    this.dataFolder = `${folder}/data`;
+    process.on("exit", () => this.children.forEach((child) => child.kill("SIGKILL")));
+  }
+
+  /** @param {string} line */
+  log(line) {
+    appendFileSync(`${this.folder}/steps.log`, `${new Date().toISOString()} ${line}\n`);
+  }
+
+  names = () => [...this.nodes.keys()];
+  /** @param {string} name @param {keyof typeof PORTS} use */
+  port = (name, use) => PORTS[use] + Number(name.slice(1));
+  /** @param {string} name */
+  url = (name) => `http://${this.host}:${this.port(name, "http")}`;
+  /** @param {string} name */
+  advertised = (name) => `${this.host}:${this.port(name, this.relays ? "relay" : "listen")}`;
+
+  /** @param {number} count @param {boolean} relayed @param {number} seed */
+  async found(count, relayed, seed) {
+    const names = Array.from({ length: count }, (_, index) => `n${index + 1}`);
+    if (relayed) this.relays = new Relays(this.host);
+    const listen = `${this.host}:${PORTS.gateway}`;
+    this.#serve("gateway", [
+      "gateway",
+      "--listen",
+      listen,
+      "--seed",
+      `${seed}`,
+      "--callback",
+      names.map(this.url).join(),
+    ]);
+    for (const name of names) {
+      this.relays?.tell({ open: { to: name, port: this.port(name, "relay"), targetPort: this.port(name, "listen") } });
+      this.start(name);
+    }
+    await Promise.all(names.map((name) => this.answers(name, "/healthz")));
+    await this.tpay("init", "--nodes", `${count}`, "--checkout-shards=6", "--ledger-shards=4", "--timeout=90");
+    await this.whole();
+  }
+
+  /** @param {string} name */
+  start(name) {
+    this.log(`start ${name}`);
+    const flags = {
+      name,
+      data: `${this.dataFolder}/${name}`,
+      http: `${this.host}:${this.port(name, "http")}`,
+      listen: `${this.host}:${this.port(name, "listen")}`,
+      advertise: this.advertised(name),
+      join: ["n1", "n2", "n3"].map(this.advertised).join(),
+      gateway: this.gatewayUrl,
+    };
+    this.nodes.set(name, this.#serve(name, ["node", ...Object.entries(flags).map(([flag, is]) => `--${flag}=${is}`)]));
+    this.relays?.tell({ started: [name, this.nodes.get(name)?.pid ?? 0] });
+  }
+
+  /** @param {string} name @param {NodeJS.Signals} signal */
+  signal(name, signal) {
+    this.log(`${signal} ${name}`);
+    this.nodes.get(name)?.kill(signal);
+  }
+
+  /** @param {string} name @param {NodeJS.Signals} signal */
+  async kill(name, signal = "SIGKILL") {
+    const child = this.nodes.get(name);
+    if (!child || !this.children.delete(child)) return;
+    const killAtExit = () => child.kill("SIGKILL");
+    process.once("exit", killAtExit);
+    this.signal(name, signal);
+    await once(child, "exit");
+    process.off("exit", killAtExit);
+  }
+
+  /** Runs a command to its end, and throws unless it exits 0. @param {string[]} words */
+  async tpay(...words) {
+    this.log(`tpay ${words.join(" ")}`);
+    const alive = [...this.nodes].filter(([, child]) => this.children.has(child)).map(([name]) => this.url(name));
+    const child = this.#spawn("commands", words, { TPAY_URL: alive.join() }, 100_000);
+    const [status] = await once(child, "exit");
+    this.children.delete(child);
+    if (status !== 0) throw new Error(`tpay ${words.join(" ")} exited ${status}; see commands.log`);
+  }
+
+  /** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
+  attempt(method, path, body, ms) {
+    const name = this.names()[randomInt(this.nodes.size)] ?? "";
+    return request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms);
+  }
+
+  /** Repeats a call until it succeeds. @param {string} method @param {string} path @param {unknown} [body] */
+  async api(method, path, body) {
+    const reply = await until(`${method} ${path}`, 45, async () => {
+      const reply = await this.attempt(method, path, body);
+      if ([400, 404, 409, 422, 500].includes(reply.status)) throw new Error(`${path}: ${JSON.stringify(reply.answer)}`);
+      return isOk(reply) ? reply : undefined;
+    });
+    return reply.answer;
+  }
+
+  /** @param {string} method @param {string} path @param {unknown} [body] */
+  async gateway(method, path, body) {
+    if (body) this.log(`gateway ${path} ${JSON.stringify(body)}`);
+    const reply = await request(method, this.gatewayUrl + path, this.env.TPAY_GATEWAY_KEY, body, 30_000);
+    if (!isOk(reply))
+      throw new Error(`the gateway answered ${path} with ${reply.status}: ${JSON.stringify(reply.answer)}`);
+    return reply.answer;
+  }
+
+  /** @param {string} name @param {string} path */
+  answers(name, path) {
+    return until(`${name} answers ${path}`, 90, async () => isOk(await request("GET", this.url(name) + path, "")));
+  }
+
+  /** @returns {Promise<Shard[]>} */
+  async shards() {
+    return (await this.api("GET", "/v1/cluster")).shards;
+  }
+
+  /** Waits for three current replicas of every shard, after which one may be damaged again. */
+  async whole() {
+    await Promise.all(this.names().map((name) => this.answers(name, "/readyz")));
+    await until("every shard has a leader and three current replicas on three nodes", 60, async () =>
+      (await this.shards()).every(
+        ({ leader, move, replicas, replica_states }) =>
+          leader && !move && new Set(replicas).size === 3 && replica_states.every((state) => state === "current"),
+      ),
+    );
+    this.log("whole");
+  }
+
+  /** @param {string} name @param {string[]} words */
+  #serve(name, words) {
+    const child = this.#spawn(name, words);
+    return child.on("exit", (status) => this.children.delete(child) && this.deaths.push(`${name} exited ${status}`));
+  }
+
+  /** @param {string} logName @param {string[]} words @param {Record<string, string>} [env] @param {number} [timeout] */
+  #spawn(logName, words, env, timeout) {
+    const log = openSync(`${this.folder}/${logName}.log`, "a");
+    const child = spawn(TPAY, words, { env: { ...this.env, ...env }, stdio: ["ignore", log, log], timeout });
+    closeSync(log);
+    this.children.add(child);
+    return child;
+  }
+}

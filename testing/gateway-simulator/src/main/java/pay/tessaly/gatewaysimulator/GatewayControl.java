@@ -1,0 +1,121 @@
+package pay.tessaly.gatewaysimulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gatewaysimulator.model.ControlJson;
+import pay.tessaly.gatewaysimulator.model.DumpPage;
+import pay.tessaly.gatewaysimulator.model.FeedBreak;
+import pay.tessaly.gatewaysimulator.model.GatewayStats;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+
+/** A blocking client of one simulated gateway's control API. Failures are {@link UncheckedIOException}s. */
+public final class GatewayControl implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /** Each is a connection, so that all the gateway's threads write pages at once. */
+    private static final int PAGES_AHEAD = 16;
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final String base;
+    private final String key;
+
+    public GatewayControl(URI base, String key) {
+        this.base = base.toString().replaceAll("/+$", "");
+        this.key = key;
+    }
+
+    public void schedule(Schedule schedule) {
+        await(send("PUT", "/sim/schedule", schedule));
+    }
+
+    public GatewayStats stats() {
+        return read(send("GET", "/sim/stats", null), GatewayStats.class);
+    }
+
+    /** With the check off, every call runs as new, whatever its idempotency key. */
+    public void checkKeys(boolean enabled) {
+        await(send("PUT", "/sim/key-check", Map.of("enabled", enabled)));
+    }
+
+    public FeedBreak.Report plantBreaks(List<FeedBreak.Kind> kinds) {
+        return read(send("POST", "/sim/breaks", Map.of("kinds", kinds)), FeedBreak.Report.class);
+    }
+
+    public FeedBreak.Report breaks() {
+        return read(send("GET", "/sim/breaks", null), FeedBreak.Report.class);
+    }
+
+    /**
+     * Streams every operation in the order of creation, so parents come before their children. It is whole only if no
+     * operation is made meanwhile.
+     */
+    public void dump(Consumer<OperationRecord> each) {
+        var coming = new ArrayDeque<CompletableFuture<DumpPage>>();
+        int nextPage = 0;
+        DumpPage page;
+        do {
+            while (coming.size() < PAGES_AHEAD) {
+                var call = send("GET", "/sim/operations?page=" + nextPage++, null);
+                coming.add(call.handleAsync((_, _) -> DumpPage.decode(await(call))));
+            }
+            try {
+                page = coming.removeFirst().join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            }
+            page.operations().forEach(each);
+        } while (page.more());
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> send(String method, String target, @Nullable Object body) {
+        var request = HttpRequest.newBuilder(URI.create(base + target))
+                .timeout(TIMEOUT)
+                .header("authorization", "Bearer " + key)
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofByteArray(ControlJson.MAPPER.writeValueAsBytes(body)));
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private <T> T read(CompletableFuture<HttpResponse<byte[]>> call, Class<T> type) {
+        return ControlJson.MAPPER.readValue(await(call), type);
+    }
+
+    private byte[] await(CompletableFuture<HttpResponse<byte[]>> call) {
+        HttpResponse<byte[]> response;
+        try {
+            response = call.join();
+        } catch (CompletionException e) {
+            throw new UncheckedIOException(
+                    "Can't reach the simulated gateway at " + base + ": " + e.getCause(), new IOException(e));
+        }
+        if (response.statusCode() != 200) {
+            String message =
+                    response.uri() + " answered " + response.statusCode() + ": " + new String(response.body(), UTF_8);
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        return response.body();
+    }
+}

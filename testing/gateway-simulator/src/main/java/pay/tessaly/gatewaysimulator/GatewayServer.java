@@ -1,0 +1,74 @@
+package pay.tessaly.gatewaysimulator;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.HttpServer;
+
+/** The simulated gateway on a port. */
+public final class GatewayServer implements AutoCloseable {
+    /** Enough that threads rarely meet, and that no rehash at 120 million keys takes more than milliseconds. */
+    private static final int STRIPES = 1024;
+
+    private final SimulatedGateway gateway;
+    private final @Nullable StateFile state;
+    private final EventLoopGroup loops;
+    private final HttpServer server;
+
+    public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
+        this(address, null, threads, key, webhookSecret, schedule, null);
+    }
+
+    GatewayServer(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            int threads,
+            String key,
+            String webhookSecret,
+            Schedule schedule,
+            @Nullable StateFile state) {
+        this.state = state;
+        WallClock clock = WallClock.start();
+        LongFunction<SimulatedGateway> withSalt = salt -> new SimulatedGateway(key, webhookSecret, salt, STRIPES);
+        // Ids don't follow the seed: several processes, and one that has forgotten, must never issue the same id.
+        gateway = state != null && state.exists()
+                ? state.load(withSalt, clock.nowUs())
+                : withSalt.apply(new SecureRandom().nextLong());
+        gateway.schedule(schedule, clock.nowUs());
+        loops = EventLoops.create("gateway", threads);
+        try {
+            server = HttpServer.start(loops, address, tls, loop -> gateway.handler(new LoopSurroundings(loop, clock)));
+        } catch (UncheckedIOException e) {
+            stopLoops();
+            throw e;
+        }
+        if (state != null) {
+            state.forget();
+        }
+    }
+
+    public int port() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        stopLoops();
+        if (state != null) {
+            state.save(gateway);
+        }
+    }
+
+    private void stopLoops() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,5 @@
+/** The simulated payment gateway. */
+@NullMarked
+package pay.tessaly.gatewaysimulator;
+
+import org.jspecify.annotations.NullMarked;

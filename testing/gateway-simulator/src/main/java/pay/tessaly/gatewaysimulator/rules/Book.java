@@ -1,0 +1,244 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.rules.Operation.Draft;
+import pay.tessaly.gatewaysimulator.rules.Operation.Mark;
+
+/**
+ * The operations, and the rules for what may be captured, voided and refunded. An authorization or payout and all that
+ * descends from it is a family, and has one lock. Locks are taken in this order: key, family, feed, log. That of the
+ * reference index is never held while taking another.
+ */
+final class Book {
+    private static final int CAPTURES_MAX = 50;
+    private static final long SEARCH_LAG_US_MAX = 2_000_000;
+
+    final OperationLog log = new OperationLog();
+    final OperationIds ids;
+    final SettlementFeed feed;
+
+    private final Object[] familyLocks;
+    private final TextIndex byReference;
+    private final TextIndex faultedReferences;
+
+    Book(long salt, int stripes) {
+        ids = new OperationIds(HashCommon.murmurHash3(salt + 1));
+        feed = new SettlementFeed(log, ids);
+        byReference = new TextIndex(stripes);
+        faultedReferences = new TextIndex(stripes);
+        familyLocks = new Object[stripes];
+        Arrays.setAll(familyLocks, _ -> new Object());
+    }
+
+    @Nullable
+    Operation find(String id) {
+        int handle = ids.handle(id);
+        return handle != 0 && log.get(handle).isReal() ? log.get(handle) : null;
+    }
+
+    Operation require(String id, OperationType type) {
+        Operation operation = find(id);
+        if (operation == null || operation.type() != type) {
+            throw Refusal.notFound("there is no " + type.label() + " " + id);
+        }
+        return operation;
+    }
+
+    /** Makes the operation. A pending one's outcome is fixed now, so a capture can succeed after a later void. */
+    Operation create(Draft draft, boolean issuerDeclines, boolean pending) {
+        Operation parent = draft.parent();
+        Operation operation;
+        if (parent == null) {
+            boolean declines = issuerDeclines || Magic.of(draft.order().paymentMethod()) == Magic.DECLINE;
+            operation = append(draft, declines ? Decline.ISSUER_DECLINED : Decline.NONE, pending);
+        } else {
+            synchronized (lock(parent)) {
+                operation = append(draft, decline(draft.order(), parent, issuerDeclines), pending);
+                if (operation.type() == OperationType.CAPTURE) {
+                    parent.addCapture(operation);
+                }
+                boolean covers = operation.type() == OperationType.CAPTURE || operation.type() == OperationType.REFUND;
+                if (covers && operation.decline() == Decline.NONE) {
+                    parent.cover(operation.amount());
+                }
+            }
+        }
+        byReference.update(draft.order().labels().reference(), earlier -> {
+            operation.follow(earlier);
+            return operation.handle();
+        });
+        return operation;
+    }
+
+    private static Decline decline(Order order, Operation parent, boolean issuerDeclines) {
+        Magic magic = parent.magic();
+        if (order.type() == OperationType.CAPTURE) {
+            if (parent.status() != OperationStatus.SUCCEEDED) {
+                return Decline.AUTHORIZATION_DECLINED;
+            } else if (parent.has(Mark.VOIDED)) {
+                return Decline.AUTHORIZATION_VOIDED;
+            } else if (order.amount() > parent.uncovered()) {
+                return Decline.EXCEEDS_AUTHORIZATION;
+            } else if (parent.captures() >= CAPTURES_MAX) {
+                return Decline.TOO_MANY_CAPTURES;
+            }
+            issuerDeclines |=
+                    magic == Magic.DECLINE_CAPTURE || (magic == Magic.DECLINE_SECOND_CAPTURE && parent.captures() > 0);
+        } else if (order.type() == OperationType.REFUND) {
+            if (parent.status() != OperationStatus.SUCCEEDED) {
+                return Decline.CAPTURE_NOT_SUCCEEDED;
+            } else if (order.amount() > parent.uncovered()) {
+                return Decline.EXCEEDS_CAPTURE;
+            }
+            issuerDeclines |=
+                    magic == Magic.DECLINE_REFUND && order.labels().metadata().containsKey("refund");
+        }
+        return issuerDeclines ? Decline.ISSUER_DECLINED : Decline.NONE;
+    }
+
+    private Operation append(Draft draft, Decline decline, boolean pending) {
+        Operation operation = log.append(draft, decline, pending ? OperationStatus.PENDING : decline.outcome());
+        if (!pending) {
+            takeEffect(operation);
+        }
+        return operation;
+    }
+
+    void decide(Operation pending, long nowUs) {
+        synchronized (lock(pending)) {
+            pending.decide(nowUs);
+            takeEffect(pending);
+        }
+    }
+
+    private void takeEffect(Operation decided) {
+        if (decided.type() == OperationType.VOID) {
+            log.get(decided.parent()).mark(Mark.VOIDED);
+        } else if (decided.type() != OperationType.AUTHORIZATION && decided.decline() == Decline.NONE) {
+            feed.add(decided);
+        }
+    }
+
+    void endFirstCall(Operation operation, boolean failed, long nowUs) {
+        synchronized (lock(operation)) {
+            operation.mark(Mark.ANSWERED);
+            if (failed) {
+                operation.mark(Mark.FAILED);
+            }
+            operation.workUntil(nowUs);
+        }
+    }
+
+    boolean has(Operation operation, Mark mark) {
+        synchronized (lock(operation)) {
+            return operation.has(mark);
+        }
+    }
+
+    OperationStatus status(Operation operation) {
+        synchronized (lock(operation)) {
+            return operation.status();
+        }
+    }
+
+    List<Operation> captures(Operation authorization) {
+        List<Operation> captures = new ArrayList<>();
+        synchronized (lock(authorization)) {
+            for (int next = authorization.lastCapture();
+                    next != 0;
+                    next = captures.getLast().earlierCapture()) {
+                captures.add(log.get(next));
+            }
+        }
+        return captures.reversed();
+    }
+
+    /** Each operation shows in the search after a lag of its own. */
+    List<Operation> search(String reference, long nowUs, long leastLagUs) {
+        List<Operation> found = new ArrayList<>();
+        for (int next = byReference.get(reference);
+                next != 0;
+                next = log.get(next).earlierWithReference()) {
+            long lagUs = Math.floorMod(HashCommon.murmurHash3(ids.salt() + next), SEARCH_LAG_US_MAX);
+            if (log.get(next).createdUs() + Math.max(lagUs, leastLagUs) <= nowUs) {
+                found.add(log.get(next));
+            }
+        }
+        return found.reversed();
+    }
+
+    /** Faults are noted by reference, because a dropped request has no operation yet. */
+    void noteFault(String reference) {
+        faultedReferences.update(reference, _ -> 1);
+    }
+
+    OperationRecord describe(Operation operation) {
+        Labels labels = operation.labels();
+        Labels family = operation.parent() == 0 ? labels : root(operation).labels();
+        Labels leg = operation.type() == OperationType.REFUND
+                ? log.get(operation.parent()).labels()
+                : labels;
+        boolean faulted = faultedReferences.get(labels.reference()) != 0;
+        synchronized (lock(operation)) {
+            return new OperationRecord(
+                    ids.id(operation.handle()),
+                    operation.type(),
+                    operation.status(),
+                    operation.status() == OperationStatus.DECLINED && operation.decline() == Decline.ISSUER_DECLINED,
+                    operation.amount(),
+                    operation.currency(),
+                    operation.parent() == 0 ? null : ids.id(operation.parent()),
+                    family.metadata().get("checkout"),
+                    family.destination().isEmpty() ? leg.metadata().get("seller") : family.destination(),
+                    family.metadata().get("payout"),
+                    labels.metadata().get("refund"),
+                    operation.createdUs(),
+                    operation.decidedUs(),
+                    operation.workEndUs(),
+                    faulted);
+        }
+    }
+
+    private Operation root(Operation operation) {
+        return operation.parent() == 0 ? operation : root(log.get(operation.parent()));
+    }
+
+    Object lock(Operation operation) {
+        return familyLocks[Math.floorMod(HashCommon.mix(root(operation).handle()), familyLocks.length)];
+    }
+
+    void save(DataOutput out) throws IOException {
+        log.save(out);
+        feed.save(out);
+        byReference.save(out);
+        faultedReferences.save(out);
+    }
+
+    /** Calls and decisions that were under way end now, since their timers are gone. */
+    void load(DataInput in, long nowUs) throws IOException {
+        log.load(in);
+        feed.load(in);
+        byReference.load(in);
+        faultedReferences.load(in);
+        for (int page = 0; page < log.pages(); page++) {
+            for (Operation operation : log.page(page)) {
+                if (!operation.has(Mark.ANSWERED)) {
+                    endFirstCall(operation, !operation.isReal(), nowUs);
+                }
+                if (operation.status() == OperationStatus.PENDING) {
+                    decide(operation, nowUs);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gatewaysimulator.model.Breaches;
+import pay.tessaly.gatewaysimulator.model.ControlJson;
+import pay.tessaly.gatewaysimulator.model.FeedBreak;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The calls under {@code /sim/}. The weather never touches them. */
+final class ControlApi {
+    private static final Headers BINARY = Headers.of("content-type", "application/octet-stream");
+
+    private final Worker worker;
+    private final SimulatedGateway gateway;
+    private final LateFacts lateFacts;
+
+    record KeyCheck(@Nullable Boolean enabled) {}
+
+    record Breaks(@Nullable List<FeedBreak.Kind> kinds) {}
+
+    ControlApi(Worker worker, Callbacks callbacks) {
+        this.worker = worker;
+        this.gateway = worker.gateway();
+        this.lateFacts = new LateFacts(worker, callbacks);
+    }
+
+    Response answer(Request request) {
+        try {
+            return gateway.accepts(request) ? route(request) : SimulatedGateway.UNAUTHORIZED;
+        } catch (Refusal refusal) {
+            return refusal.response();
+        } catch (JacksonException e) {
+            return Refusal.badRequest(ControlJson.explain(e)).response();
+        } catch (IllegalArgumentException e) {
+            return Refusal.badRequest(String.valueOf(e.getMessage())).response();
+        }
+    }
+
+    private Response route(Request request) {
+        return switch (request.method() + " " + Query.path(request)) {
+            case "GET /sim/weather" -> json(worker.weather());
+            case "PUT /sim/weather" -> schedule(Schedule.steady(weather(body(request, ObjectNode.class))));
+            case "PUT /sim/schedule" -> schedule(body(request, Schedule.class));
+            case "PUT /sim/breaches" -> breach(body(request, Breaches.class));
+            case "PUT /sim/key-check" -> keyCheck(body(request, KeyCheck.class));
+            case "GET /sim/stats" -> json(gateway.stats());
+            case "GET /sim/operations" -> dump(Query.of(request));
+            case "GET /sim/breaks" -> json(gateway.book.feed.plant(List.of()));
+            case "POST /sim/breaks" -> plant(body(request, Breaks.class));
+            case "POST /sim/chargebacks" -> lateFacts.chargeBack(request);
+            case "POST /sim/chargeback-reversals" -> lateFacts.winDispute(request);
+            case "POST /sim/failures" -> lateFacts.failLate(request);
+            case "POST /sim/fees" -> lateFacts.addRow(request, OperationType.FEE);
+            case "POST /sim/bank-transfers" -> lateFacts.addRow(request, OperationType.BANK_TRANSFER);
+            case "POST /sim/unknown-rows" -> lateFacts.addRow(request, OperationType.RESERVE_HOLD);
+            case "POST /sim/payout-returns" -> lateFacts.returnPayout(request);
+            default -> throw Refusal.notFound("there is no such call");
+        };
+    }
+
+    /** Fields beside a preset override it. */
+    private static Weather weather(ObjectNode body) {
+        if (body.has("capacity_x")) {
+            throw Refusal.badRequest("capacity_x belongs in a schedule; give capacity, in calls a second");
+        }
+        JsonNode preset = body.remove("preset");
+        JsonNode capacity = body.remove("capacity");
+        ObjectNode fields = ControlJson.MAPPER.valueToTree(
+                preset == null
+                        ? Weather.INSTANT
+                        : Preset.named(preset.asString()).weather());
+        fields.setAll(body).set("capacity_x", capacity);
+        return Weather.from(fields);
+    }
+
+    private Response schedule(Schedule schedule) {
+        gateway.schedule(schedule, worker.nowUs());
+        return json(worker.weather());
+    }
+
+    private Response breach(Breaches wanted) {
+        gateway.breach(wanted);
+        return json(wanted);
+    }
+
+    private Response keyCheck(KeyCheck wanted) {
+        if (wanted.enabled == null) {
+            throw Refusal.badRequest("enabled must be true or false");
+        }
+        gateway.checkKeys(wanted.enabled);
+        return json(wanted);
+    }
+
+    private Response dump(Query query) {
+        int page = (int) query.number("page", 0, 0, Integer.MAX_VALUE - 1);
+        return new Response(200, BINARY, gateway.dump(page).encode());
+    }
+
+    private Response plant(Breaks breaks) {
+        if (breaks.kinds == null || breaks.kinds.stream().anyMatch(Objects::isNull)) {
+            throw Refusal.badRequest("kinds must be a list of breaks");
+        }
+        return json(gateway.book.feed.plant(breaks.kinds));
+    }
+
+    static <T> T body(Request request, Class<T> type) {
+        T body = ControlJson.MAPPER.readValue(request.body(), type);
+        if (body == null) {
+            throw Refusal.badRequest("the body must be a JSON object");
+        }
+        return body;
+    }
+
+    private static Response json(Object value) {
+        return new Response(200, Headers.JSON, ControlJson.MAPPER.writeValueAsBytes(value));
+    }
+}

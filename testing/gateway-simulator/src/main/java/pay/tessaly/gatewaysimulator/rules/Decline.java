@@ -1,0 +1,21 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+
+/** Why an operation is declined. It is fixed on arrival, and shown once the operation is decided. */
+enum Decline {
+    NONE,
+    ISSUER_DECLINED,
+    AUTHORIZATION_DECLINED,
+    AUTHORIZATION_VOIDED,
+    EXCEEDS_AUTHORIZATION,
+    TOO_MANY_CAPTURES,
+    CAPTURE_NOT_SUCCEEDED,
+    EXCEEDS_CAPTURE,
+    /** It had succeeded, and failed later. */
+    ACCOUNT_CLOSED;
+
+    OperationStatus outcome() {
+        return this == NONE ? OperationStatus.SUCCEEDED : OperationStatus.DECLINED;
+    }
+}

@@ -1,0 +1,15 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+/** What goes wrong with one call. */
+enum Fault {
+    NONE,
+    DROP_REQUEST,
+    DROP_RESPONSE,
+    LATE,
+    ERROR_BEFORE,
+    ERROR_AFTER;
+
+    boolean answers500() {
+        return this == ERROR_BEFORE || this == ERROR_AFTER;
+    }
+}

@@ -1,0 +1,82 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import pay.tessaly.gatewaysimulator.model.ControlJson;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes operations as the protocol shows them. */
+record OperationJson(Book book) {
+    /** The answer to a write: 202 while it is pending. */
+    Response answer(Operation operation) {
+        OperationStatus status = book.status(operation);
+        byte[] body = object(json -> fields(json, operation, status));
+        return new Response(status == OperationStatus.PENDING ? 202 : 200, Headers.JSON, body);
+    }
+
+    Response read(Operation operation) {
+        return new Response(200, Headers.JSON, object(json -> {
+            fields(json, operation, book.status(operation));
+            if (operation.type() == OperationType.AUTHORIZATION) {
+                array(json, "captures", book.captures(operation));
+            }
+        }));
+    }
+
+    Response list(List<Operation> operations) {
+        return new Response(200, Headers.JSON, object(json -> array(json, "operations", operations)));
+    }
+
+    byte[] event(Operation operation, OperationStatus shown) {
+        return object(json -> {
+            json.writeObjectPropertyStart("operation");
+            fields(json, operation, shown);
+            json.writeEndObject();
+        });
+    }
+
+    private void array(JsonGenerator json, String name, List<Operation> operations) {
+        json.writeArrayPropertyStart(name);
+        for (Operation operation : operations) {
+            json.writeStartObject();
+            fields(json, operation, book.status(operation));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private void fields(JsonGenerator json, Operation operation, OperationStatus status) {
+        Labels labels = operation.labels();
+        json.writeStringProperty("id", book.ids.id(operation.handle()))
+                .writeStringProperty("type", operation.type().label())
+                .writeStringProperty("reference", labels.reference())
+                .writeStringProperty("status", status.label())
+                .writeNumberProperty("amount", operation.amount())
+                .writeStringProperty("currency", operation.currency());
+        if (operation.parent() != 0) {
+            json.writeStringProperty("parent", book.ids.id(operation.parent()));
+        }
+        if (status == OperationStatus.DECLINED) {
+            json.writeStringProperty("decline_code", operation.decline().name().toLowerCase(Locale.ROOT));
+        }
+        json.writeObjectPropertyStart("metadata");
+        labels.metadata().forEach(json::writeStringProperty);
+        json.writeEndObject();
+    }
+
+    private static byte[] object(Consumer<JsonGenerator> contents) {
+        var bytes = new ByteArrayOutputStream(320);
+        try (JsonGenerator json = ControlJson.MAPPER.createGenerator(bytes)) {
+            json.writeStartObject();
+            contents.accept(json);
+            json.writeEndObject();
+        }
+        return bytes.toByteArray();
+    }
+}

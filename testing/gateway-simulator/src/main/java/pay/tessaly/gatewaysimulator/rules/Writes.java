@@ -1,0 +1,155 @@
+package pay.tessaly.gatewaysimulator.rules;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.gatewaysimulator.rules.Operation.Draft;
+import pay.tessaly.gatewaysimulator.rules.Operation.Mark;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Runs the calls that make operations: the key check, the effect, and what follows from it. */
+final class Writes {
+    private static final int KEY_CHARS_MAX = 128;
+    private static final Response KEY_REUSED =
+            new Refusal(422, "key_reused", "the idempotency key was used with another request").response();
+    private static final Response RUNNING =
+            new Refusal(409, "key_in_use", "the first request with this key is still running").response();
+
+    private final Worker worker;
+    private final Book book;
+    private final Callbacks callbacks;
+    private final OperationJson json;
+    /** Whether the key check just made an operation. It can only return the handle. */
+    private boolean created;
+
+    Writes(Worker worker, Callbacks callbacks) {
+        this.worker = worker;
+        this.book = worker.gateway().book;
+        this.callbacks = callbacks;
+        this.json = new OperationJson(book);
+    }
+
+    Work begin(OperationType type, Request request, Weather weather, Fault fault, long latencyUs) {
+        String key = request.headers().get("idempotency-key");
+        if (key == null || key.isEmpty() || key.length() > KEY_CHARS_MAX) {
+            throw Refusal.badRequest("Idempotency-Key must have 1 to " + KEY_CHARS_MAX + " characters");
+        }
+        Order order = Order.parse(type, request.body());
+        var draft =
+                new Draft(order, order.labels().encode(), parent(order), fault != Fault.ERROR_BEFORE, worker.nowUs());
+        created = false;
+        Operation operation = book.log.get(worker.gateway()
+                .keys
+                .update(key, known -> remembers(known, draft.createdUs()) ? known : create(draft, weather)));
+        String reference = order.labels().reference();
+        if (created) {
+            return firstCall(operation, reference, weather, fault, latencyUs);
+        } else if (!operation.matches(draft)) {
+            return new Work.Answer(reference, () -> KEY_REUSED);
+        } else if (!book.has(operation, Mark.ANSWERED)) {
+            return new Work.Answer(reference, () -> RUNNING);
+        }
+        // A 500 belongs to the key, so a replay gets one only if the first call did.
+        return new Work.Answer(
+                reference, () -> book.has(operation, Mark.FAILED) ? Work.FAILURE : json.answer(operation));
+    }
+
+    private boolean remembers(int known, long nowUs) {
+        return known != 0
+                && worker.gateway().checksKeys()
+                && nowUs - book.log.get(known).createdUs() < worker.gateway().keyTtlUs();
+    }
+
+    private @Nullable Operation parent(Order order) {
+        if (order.parentId().isEmpty()) {
+            return null;
+        }
+        boolean ofCapture = order.type() == OperationType.REFUND;
+        return book.require(order.parentId(), ofCapture ? OperationType.CAPTURE : OperationType.AUTHORIZATION);
+    }
+
+    private int create(Draft draft, Weather weather) {
+        created = true;
+        if (!draft.real()) {
+            return book.log
+                    .append(draft, Decline.NONE, OperationStatus.DECLINED)
+                    .handle();
+        }
+        OperationType type = draft.order().type();
+        boolean pending = type != OperationType.AUTHORIZATION
+                && (worker.dice().chance(weather.async()) || (draft.parent() != null && isSlow(type, draft.parent())));
+        return book.create(draft, worker.dice().issuerDeclines(type, weather), pending)
+                .handle();
+    }
+
+    private Work firstCall(Operation operation, String reference, Weather weather, Fault fault, long latencyUs) {
+        Magic magic = operation.type() == OperationType.AUTHORIZATION ? operation.magic() : Magic.NONE;
+        boolean failed = fault.answers500() || magic == Magic.ERROR;
+        boolean pending = book.status(operation) == OperationStatus.PENDING;
+        if (magic == Magic.ERROR || magic == Magic.TIMEOUT) {
+            book.noteFault(reference);
+        }
+        if (operation.isReal()
+                && !pending
+                && magic != Magic.TIMEOUT
+                && (failed || fault != Fault.NONE || worker.dice().chance(weather.echoCallback()))) {
+            // Half of these overtake the answer.
+            worker.surroundings()
+                    .schedule(
+                            worker.dice().below(2 * latencyUs), () -> callbacks.announce(operation, reference, false));
+        }
+        return new FirstCall(operation.handle(), failed, pending, magic == Magic.TIMEOUT);
+    }
+
+    /** Nearly every call waits as one of these, so it holds no other object for the collector to copy. */
+    private final class FirstCall implements Work {
+        private final int handle;
+        private final boolean failed;
+        private final boolean pending;
+        private final boolean unanswered;
+
+        FirstCall(int handle, boolean failed, boolean pending, boolean unanswered) {
+            this.handle = handle;
+            this.failed = failed;
+            this.pending = pending;
+            this.unanswered = unanswered;
+        }
+
+        @Override
+        public String reference() {
+            return book.log.get(handle).labels().reference();
+        }
+
+        @Override
+        public @Nullable Response finish() {
+            Operation operation = book.log.get(handle);
+            book.endFirstCall(operation, failed, worker.nowUs());
+            if (pending) {
+                decideLater(operation, reference());
+            }
+            if (unanswered) {
+                return null;
+            }
+            return failed ? FAILURE : json.answer(operation);
+        }
+    }
+
+    private void decideLater(Operation pending, String reference) {
+        Counters counters = worker.gateway().counters;
+        counters.begun.increment();
+        long delayUs = isSlow(pending.type(), pending)
+                ? Magic.SLOW_CAPTURE_US
+                : worker.dice().latencyUs(worker.weather());
+        worker.surroundings().schedule(delayUs, () -> {
+            book.decide(pending, worker.nowUs());
+            counters.ended.increment();
+            callbacks.announce(pending, reference, true);
+        });
+    }
+
+    private static boolean isSlow(OperationType type, Operation ofFamily) {
+        return type == OperationType.CAPTURE && ofFamily.magic() == Magic.SLOW_CAPTURE;
+    }
+}

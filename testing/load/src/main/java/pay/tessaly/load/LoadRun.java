@@ -1,0 +1,204 @@
+package pay.tessaly.load;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.load.audit.Audit;
+import pay.tessaly.load.audit.Outcomes;
+import pay.tessaly.load.history.Findings;
+import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.RunClock;
+import pay.tessaly.load.plan.Part;
+import pay.tessaly.load.plan.Plan;
+import pay.tessaly.load.report.GatewayCounts;
+import pay.tessaly.load.report.Report;
+import pay.tessaly.load.report.Scoring;
+import pay.tessaly.load.traffic.Nodes;
+import pay.tessaly.load.traffic.RemoteLedger;
+import pay.tessaly.load.traffic.Traffic;
+import pay.tessaly.load.workload.Workload;
+
+/** One run of a workload against a running cluster and its simulated gateways, and the audit of it. */
+public final class LoadRun {
+    private static final Duration START_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(30);
+    private static final long LEAD_MS = 700;
+    private static final long ONE_MACHINE_SKEW_US = 20_000;
+    private static final long MANY_MACHINES_SKEW_US = 250_000;
+    private static final double REQUESTS_PER_S_A_WORKER = 15_000;
+
+    /** The heap that the plan, the history and the audit need, with room for the collector. */
+    private static final int BYTES_A_CHECKOUT = 220;
+
+    private static final int BYTES_A_LEG = 50;
+
+    /** Hears how a run is going. It is called on the thread that calls {@link #run}. */
+    public interface Listener {
+        /** The {@link System#nanoTime} of second 0 of the workload, which is told a little before it comes. */
+        void started(long originNanos);
+
+        default void progress(String line) {
+            System.out.println(line);
+        }
+    }
+
+    /**
+     * @param threads 0 to suit the rate
+     * @param startEpochMs the same for every part of a run; empty to start at once
+     */
+    public record Options(Part part, int threads, OptionalLong startEpochMs) {
+        public static final Options ALONE = new Options(Part.WHOLE, 0, OptionalLong.empty());
+    }
+
+    private final Workload workload;
+    private final double base;
+    private final List<URI> nodeUrls;
+    private final List<URI> gatewayUrls;
+    private final String adminKey;
+    private final String gatewayKey;
+    private final Options options;
+    private final List<Scoring.Fault> faults = new CopyOnWriteArrayList<>();
+
+    public LoadRun(
+            Workload workload,
+            double base,
+            List<URI> nodeUrls,
+            List<URI> gatewayUrls,
+            String adminKey,
+            String gatewayKey) {
+        this(workload, base, nodeUrls, gatewayUrls, adminKey, gatewayKey, Options.ALONE);
+    }
+
+    public LoadRun(
+            Workload workload,
+            double base,
+            List<URI> nodeUrls,
+            List<URI> gatewayUrls,
+            String adminKey,
+            String gatewayKey,
+            Options options) {
+        this.workload = workload;
+        this.base = base;
+        this.nodeUrls = List.copyOf(nodeUrls);
+        this.gatewayUrls = List.copyOf(gatewayUrls);
+        this.adminKey = adminKey;
+        this.gatewayKey = gatewayKey;
+        this.options = options;
+    }
+
+    /** Says that one of the workload's node faults was played. Unless all were, the run is partial. Any thread may call it. */
+    public void noteFault(double fromS, double toS) {
+        faults.add(new Scoring.Fault(fromS, toS));
+    }
+
+    /** @throws LoadFailure if the run can't start, or a gateway's record can't be read */
+    public Report run(Listener listener) throws InterruptedException {
+        checkMemory();
+        int workers = options.threads() > 0 ? options.threads() : suitableWorkers();
+        EventLoopGroup loops = EventLoops.create("load", workers + 1);
+        try (Gateways gateways = new Gateways(gatewayUrls, gatewayKey)) {
+            return run(listener, workers, loops, gateways);
+        } catch (IOException | UncheckedIOException e) {
+            throw new LoadFailure(String.valueOf(e.getMessage()), e);
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private Report run(Listener listener, int workers, EventLoopGroup loops, Gateways gateways)
+            throws IOException, InterruptedException {
+        Nodes nodes = new Nodes(nodeUrls, adminKey);
+        GatewayCounts before = gateways.counts();
+        checkCluster(nodes, loops);
+        long runMs = options.startEpochMs().orElseGet(System::currentTimeMillis);
+        History history = new History(new Plan(workload, base, options.part(), workers, runMs));
+
+        long startEpochMs = options.startEpochMs().orElseGet(() -> System.currentTimeMillis() + LEAD_MS);
+        RunClock clock = RunClock.startingAt(startEpochMs, skewUs());
+        if (clock.nowUs() > 0) {
+            throw new LoadFailure("the start time passed " + RunClock.show(clock.nowUs())
+                    + " before this part was ready; give a later one");
+        }
+        gateways.schedule(workload, base, startEpochMs, nodeUrls);
+        Traffic traffic = new Traffic(history, clock, nodes, loops, listener::progress);
+        listener.started(clock.originNanos());
+        Traffic.Measured measured = traffic.play();
+
+        listener.progress("Auditing the gateway's record and the journal");
+        if (!gateways.awaitSettled()) {
+            history.findings().gap("the gateway still had calls under way when its record was read");
+        }
+        GatewayCounts counts = gateways.counts().since(before);
+        long auditStartUs = clock.nowUs();
+        Outcomes outcomes = Audit.run(
+                history,
+                gateways.records(clock),
+                new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE),
+                clock.skewUs());
+        noteWhatWasNotPlayed(history.findings());
+        return new Scoring(history, measured, outcomes, counts, List.copyOf(faults))
+                .report((clock.nowUs() - auditStartUs) / 1e6);
+    }
+
+    private void checkCluster(Nodes nodes, EventLoopGroup loops) {
+        try {
+            new RemoteLedger(nodes, RunClock.startingAt(0, 0), loops, START_PATIENCE).trialBalance();
+        } catch (IOException e) {
+            throw new LoadFailure(
+                    "the cluster at " + nodeUrls.getFirst() + " doesn't serve this key: " + e.getMessage(), e);
+        }
+    }
+
+    private void noteWhatWasNotPlayed(Findings findings) {
+        if (!workload.unknownFields().isEmpty()) {
+            findings.gap("the workload has fields that this runner doesn't know: "
+                    + String.join(", ", workload.unknownFields()));
+        }
+        int unplayed = workload.nodeFaults().size() - faults.size();
+        if (unplayed > 0) {
+            findings.gap(
+                    unplayed + " of the workload's node faults were not played; bench plays them, and load doesn't");
+        }
+    }
+
+    private int suitableWorkers() {
+        Workload.Client client = workload.client();
+        double requestsPerS = base
+                / options.part().count()
+                * workload.peakRate()
+                * (1 + client.statusReadsPerCheckout() + client.balanceReadsPerCheckout());
+        // Half the cores at most, since the collector and often the gateway share them.
+        return Math.clamp(
+                (long) Math.ceil(requestsPerS / REQUESTS_PER_S_A_WORKER),
+                1,
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+    }
+
+    private long skewUs() {
+        boolean oneMachine = Stream.concat(nodeUrls.stream(), gatewayUrls.stream())
+                .allMatch(url -> url.getHost().matches("localhost|127\\.[0-9.]+|\\[::1]"));
+        return oneMachine ? ONE_MACHINE_SKEW_US : MANY_MACHINES_SKEW_US;
+    }
+
+    private void checkMemory() {
+        double checkouts = workload.checkoutsPerBase() * base / options.part().count();
+        double bytes = checkouts * (BYTES_A_CHECKOUT + BYTES_A_LEG * workload.meanCartSize());
+        if (bytes > Runtime.getRuntime().maxMemory()) {
+            throw new LoadFailure(String.format(
+                    Locale.ROOT,
+                    "auditing %,.0f checkouts needs a heap of about %.1f GB, and this one has %.1f GB; raise -Xmx in TPAY_JAVA_OPTS, or share the run with --part",
+                    checkouts,
+                    bytes / 1e9,
+                    Runtime.getRuntime().maxMemory() / 1e9));
+        }
+    }
+}

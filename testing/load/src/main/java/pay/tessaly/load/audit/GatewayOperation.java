@@ -1,0 +1,33 @@
+package pay.tessaly.load.audit;
+
+import pay.tessaly.gatewaysimulator.model.OperationType;
+
+/**
+ * An operation in the gateway's own record, on the run's clock. An owner's id is empty where it doesn't apply.
+ *
+ * @param transfer the id of the payout, or of the refund that a client asked for
+ * @param workFromUs the start of the span in which the gateway was working on it
+ */
+public record GatewayOperation(
+        String id,
+        OperationType type,
+        Outcome outcome,
+        long amount,
+        String currency,
+        String checkout,
+        String seller,
+        String transfer,
+        long createdUs,
+        long decidedUs,
+        long workFromUs,
+        long workToUs,
+        boolean faulted) {
+
+    public enum Outcome {
+        PENDING,
+        SUCCEEDED,
+        DECLINED_BY_ISSUER,
+        /** Declined by the gateway's own rules, as a capture after a void is. */
+        DECLINED_BY_RULE
+    }
+}

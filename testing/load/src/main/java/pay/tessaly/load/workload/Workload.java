@@ -1,0 +1,130 @@
+package pay.tessaly.load.workload;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import pay.tessaly.gatewaysimulator.model.Weather;
+
+/**
+ * A parsed workload file. Times are seconds from the first arrival.
+ *
+ * @param unknownFields the paths of fields that this runner doesn't know; any makes a run partial
+ */
+public record Workload(
+        String name,
+        long seed,
+        double durationS,
+        List<Arrival> arrivals,
+        SortedMap<Integer, Double> cartSizes,
+        Sellers sellers,
+        Amount amount,
+        SortedMap<String, Double> currencies,
+        Client client,
+        List<Weather> gateway,
+        OptionalDouble gatewayKeyTtlS,
+        List<NodeFault> nodeFaults,
+        Pass pass,
+        List<String> unknownFields) {
+
+    public record Arrival(double atS, double rate) {}
+
+    public record Sellers(int count, double zipfS, List<Hot> hot) {}
+
+    public record Hot(double fromS, double toS, int sellers, double share) {}
+
+    public record Amount(double medianMinor, double sigma) {}
+
+    public record Client(
+            double duplicateSubmit,
+            double conflictingReuse,
+            double statusReadsPerCheckout,
+            double balanceReadsPerCheckout,
+            double payoutsPerCheckout,
+            int concurrentPayoutsSameSeller,
+            double refundsPerCheckout,
+            ManualCapture manualCapture) {}
+
+    /**
+     * @param share of all checkouts
+     * @param withinS a hold is captured or canceled at a uniform time up to this long after it is accepted
+     * @param canceled the share of holds that are canceled, as {@code leftOpen} is of those that get neither call
+     */
+    public record ManualCapture(double share, double withinS, double canceled, double leftOpen) {}
+
+    /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
+    public static Workload read(Path file) {
+        try {
+            return WorkloadParser.parse(Files.readAllBytes(file));
+        } catch (NoSuchFileException e) {
+            throw new InvalidWorkloadException(file + ": no such file");
+        } catch (IOException | InvalidWorkloadException e) {
+            throw new InvalidWorkloadException(file + ": " + e.getMessage());
+        }
+    }
+
+    public static Workload parse(byte[] json) {
+        return WorkloadParser.parse(json);
+    }
+
+    public Workload withSeed(long newSeed) {
+        return new Workload(
+                name,
+                newSeed,
+                durationS,
+                arrivals,
+                cartSizes,
+                sellers,
+                amount,
+                currencies,
+                client,
+                gateway,
+                gatewayKeyTtlS,
+                nodeFaults,
+                pass,
+                unknownFields);
+    }
+
+    /** The arrival rate as a multiple of base: linear between points, and level beyond the first and last. */
+    public double rateAt(double timeS) {
+        Arrival before = arrivals.getFirst();
+        for (Arrival next : arrivals) {
+            if (timeS < next.atS()) {
+                double span = next.atS() - before.atS();
+                return span == 0
+                        ? next.rate()
+                        : before.rate() + (next.rate() - before.rate()) * (timeS - before.atS()) / span;
+            }
+            before = next;
+        }
+        return before.rate();
+    }
+
+    public double peakRate() {
+        return arrivals.stream().mapToDouble(Arrival::rate).max().orElseThrow();
+    }
+
+    /** The mean number of checkouts in a run with a base of 1. */
+    public double checkoutsPerBase() {
+        int steps = 10_000;
+        return IntStream.range(0, steps)
+                        .mapToDouble(step -> rateAt((step + 0.5) * durationS / steps))
+                        .sum()
+                * durationS
+                / steps;
+    }
+
+    public double meanCartSize() {
+        return cartSizes.entrySet().stream()
+                .mapToDouble(size -> size.getKey() * size.getValue())
+                .sum();
+    }
+
+    public long durationUs() {
+        return (long) (durationS * 1e6);
+    }
+}

@@ -1,0 +1,95 @@
+package pay.tessaly.simulation.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Takes backups through the API, one after another, whatever fails meanwhile. */
+final class Copier {
+    record Copy(Manifest manifest, Map<Integer, byte[]> images) {}
+
+    private final World world;
+    private final List<Copy> copies = new ArrayList<>();
+
+    Copier(World world) {
+        this.world = world;
+        later();
+    }
+
+    List<Copy> copies() {
+        return copies;
+    }
+
+    private void begin() {
+        if (world.isFaulty() || copies.isEmpty()) {
+            fetch(
+                    "POST",
+                    "/v1/backup",
+                    bytes -> fetchImages(new Copy(Manifest.read(new Decoder(bytes)), new HashMap<>())));
+        }
+    }
+
+    private void later() {
+        world.time().afterMs(world.time().between(1, 1500), this::begin);
+    }
+
+    /** These images are smaller than one piece. */
+    private void fetchImages(Copy copy) {
+        if (copy.images.size() == copy.manifest.parts().size()) {
+            copies.add(copy);
+            world.time().count("backups", 1);
+            later();
+            return;
+        }
+        Manifest.Part part = copy.manifest.parts().get(copy.images.size());
+        fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut(), image -> {
+            if (part.taken().describes(image)) {
+                copy.images.put(part.shard(), image);
+                fetchImages(copy);
+            } else {
+                later();
+            }
+        });
+    }
+
+    private void fetch(String method, String target, Consumer<byte[]> then) {
+        world.client().call(method, target, "", reply -> {
+            if (reply.isSuccess()) {
+                then.accept(reply.body().path("data").binaryValue());
+            } else {
+                Violation.unless(reply.isRetriable(), "a backup failed: %s", reply);
+                world.time().count("backups given up", 1);
+                later();
+            }
+        });
+    }
+
+    /** Adds the histories, which can be fetched at any later time. */
+    Disk write(Copy copy) {
+        Disk disk = MemoryDisk.spare(world.time());
+        for (Manifest.Part part : copy.manifest.parts()) {
+            String history = "/v1/backup/" + part.shard() + "/history?slot="
+                    + world.time().between(0, 2) + "&from=";
+            new ShardFiles(disk, part.shard())
+                    .write(
+                            requireNonNull(copy.images.get(part.shard())),
+                            part.taken().historyEnd(),
+                            from -> world.client()
+                                    .get(history + from)
+                                    .path("data")
+                                    .binaryValue());
+        }
+        return disk;
+    }
+}

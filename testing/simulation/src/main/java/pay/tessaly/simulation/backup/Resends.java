@@ -1,0 +1,89 @@
+package pay.tessaly.simulation.backup;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/**
+ * Restores a backup while the gateway still has its keys, many of them spoiled by stored errors. Every checkout that is
+ * sent again must be final within a minute, and neither a cancel nor a timeout may undo one that had completed.
+ */
+public final class Resends implements Scenario {
+    private static final int CHECKOUTS = 20;
+    private static final long SETTLE_MS = 60_000;
+
+    private final World world;
+    private final Client client;
+    private final Copier copier;
+
+    public Resends(World world) {
+        this.world = world;
+        client = world.client();
+        copier = new Copier(world);
+    }
+
+    @Override
+    public String unfinished() {
+        return copier.copies().isEmpty() ? "no backup is taken" : "";
+    }
+
+    @Override
+    public void inspect() {
+        Copier.Copy copy = copier.copies().getFirst();
+        Disk backup = copier.write(copy);
+        world.gateway().setWeather(Weather.INSTANT);
+        for (String path : paths("done")) {
+            submit(path, 2);
+            Violation.unless(status(path + "?wait=3").equals("completed"), "%s didn't complete", path);
+            client.await("PUT", path + "/refunds/r?wait=3", "{\"seller\": \"a\", \"amount\": 400}");
+        }
+        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 0.7}"));
+        paths("spoiled").forEach(path -> submit(path, 900));
+        world.time().passMs(30_000);
+        world.machines().forEach(Machine::kill);
+        new RestoreSteps(world).startAndPromote(copy, backup);
+
+        // The searches take longer than the timeouts, also once the new leaders have served for a while.
+        world.time().passMs(SETTLE_MS);
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        paths("done").forEach(path -> submit(path, 2));
+        paths("done").stream()
+                .limit(CHECKOUTS / 2)
+                .forEach(path -> client.insist("POST", path + "/cancel", "", _ -> {}));
+        world.time().passMs(5000);
+        world.gateway().setWeather(Weather.INSTANT);
+        paths("spoiled").forEach(path -> submit(path, 900));
+        world.time().passMs(SETTLE_MS);
+        for (String kind : List.of("done", "spoiled")) {
+            for (String path : paths(kind)) {
+                String status = status(path);
+                Violation.unless(status.equals("completed"), "%s is %s a minute after the heal", path, status);
+            }
+        }
+    }
+
+    private static List<String> paths(String kind) {
+        return IntStream.range(0, CHECKOUTS)
+                .mapToObj(number -> "/v1/checkouts/" + kind + number)
+                .toList();
+    }
+
+    private void submit(String path, int timeoutS) {
+        String body = """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "timeout_s": %d,
+                 "legs": [{"seller": "a", "amount": 1000}]}""".formatted(timeoutS);
+        Reply reply = client.await("PUT", path, body);
+        Violation.unless(reply.isSuccess(), "a write failed: %s", reply);
+    }
+
+    private String status(String target) {
+        return client.get(target).path("status").asString();
+    }
+}

@@ -1,0 +1,49 @@
+package pay.tessaly.simulation.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Request;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.World;
+
+/** A node starts no gateway call for a shard once another has been elected to lead it. */
+public final class Fence implements Scenario {
+    /** The kind and the owner in the reference of a write or a search. */
+    private static final Pattern REFERENCE = Pattern.compile("reference(?:\":\"|=)[^:]+:(\\w):([^:]+):");
+
+    private final World world;
+    private final Map<Integer, Integer> latestTermLed = new HashMap<>();
+
+    public Fence(World world) {
+        this.world = world;
+        world.gateway().onCall(this::onCall);
+    }
+
+    private void onCall(Machine caller, Request request) {
+        Matcher reference =
+                REFERENCE.matcher(request.body().length == 0 ? request.target() : new String(request.body(), UTF_8));
+        if (!reference.find()) {
+            return;
+        }
+        String kind = reference.group(1).equals("p") ? ShardKinds.LEDGER : ShardKinds.CHECKOUT;
+        int shard =
+                caller.node().view().placement().owner(kind, reference.group(2)).id();
+        for (Machine machine : world.machines()) {
+            Inspection replica = machine.inspect(shard);
+            if (replica != null && replica.leading()) {
+                latestTermLed.merge(shard, replica.term(), Math::max);
+            }
+        }
+        Inspection own = caller.node().inspect(shard);
+        if (own == null || !own.leading() || own.term() < latestTermLed.getOrDefault(shard, 0)) {
+            world.time().fail(caller + " called the gateway for shard " + shard + " after it was deposed", null);
+        }
+    }
+}

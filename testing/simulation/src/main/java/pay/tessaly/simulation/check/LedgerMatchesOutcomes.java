@@ -1,0 +1,83 @@
+package pay.tessaly.simulation.check;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.record.Evidence;
+import pay.tessaly.simulation.record.Resource;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Violation;
+import tools.jackson.databind.JsonNode;
+
+/** Promise 3: each resource has the entries that its final status calls for, and no others. */
+public final class LedgerMatchesOutcomes {
+    private static final Pattern SAGA_KINDS =
+            Pattern.compile("sale|capture_(held|reversed)|(refund|payout)_(reserved|paid|failed)");
+
+    private LedgerMatchesOutcomes() {}
+
+    public static void check(Evidence evidence) {
+        Map<String, List<JsonNode>> entries = evidence.entriesByOwner();
+        Map<String, List<OperationRecord>> successes = evidence.successesByOwner();
+        for (Resource resource : evidence.resources()) {
+            List<JsonNode> own = entries.getOrDefault(resource.wish().id(), List.of());
+            for (Resource.Leg leg : resource.wish().legs()) {
+                boolean captured = successes.getOrDefault(resource.wish().id(), List.of()).stream()
+                        .anyMatch(operation -> operation.type() == OperationType.CAPTURE
+                                && leg.seller().equals(operation.seller()));
+                List<JsonNode> found = own.stream()
+                        .filter(entry -> entry.path("seller").asString().equals(leg.seller()) && isOfSaga(entry))
+                        .toList();
+                List<String> kinds = found.stream()
+                        .map(entry -> entry.path("kind").asString())
+                        .toList();
+                Violation.unless(
+                        kinds.equals(expectedKinds(resource, captured)),
+                        "%s is '%s', but the journal has %s for %s",
+                        resource,
+                        resource.outcome(),
+                        kinds,
+                        leg.seller());
+                found.forEach(entry -> checkAmounts(entry, resource, leg));
+            }
+        }
+    }
+
+    static boolean isOfSaga(JsonNode entry) {
+        return SAGA_KINDS.matcher(entry.path("kind").asString()).matches();
+    }
+
+    private static List<String> expectedKinds(Resource resource, boolean captured) {
+        String transfer = resource.wish().kind() == Resource.Kind.REFUND ? "refund" : "payout";
+        return switch (resource.outcome()) {
+            case "completed" -> List.of("sale");
+            case "compensated" -> captured ? List.of("capture_held", "capture_reversed") : List.of();
+            case "succeeded", "paid", "returned" -> List.of(transfer + "_reserved", transfer + "_paid");
+            case "failed" ->
+                resource.ending().orElseThrow().text("reason").equals("declined")
+                        ? List.of(transfer + "_reserved", transfer + "_failed")
+                        : List.of();
+            default -> List.of();
+        };
+    }
+
+    private static void checkAmounts(JsonNode entry, Resource resource, Resource.Leg leg) {
+        Reply shown = resource.ending().orElseThrow();
+        long fee = leg.fee() + shown.number("fee");
+        long tax = leg.tax() + shown.number("tax");
+        List<Long> sale = List.of(leg.amount() - fee - tax, fee, tax);
+        List<Long> expected = switch (entry.path("kind").asString()) {
+            case "sale", "refund_failed", "payout_failed" -> sale;
+            case "refund_reserved", "payout_reserved" ->
+                sale.stream().map(part -> -part).toList();
+            default -> List.of(0L, 0L, 0L);
+        };
+        List<Long> found = Stream.of("seller:" + leg.seller() + ":payable", "platform:fees", "platform:tax")
+                .map(account -> Postings.balance(entry, account))
+                .toList();
+        Violation.unless(found.equals(expected), "%s should change payable, fees and tax by %s", entry, expected);
+    }
+}

@@ -1,0 +1,81 @@
+package pay.tessaly.simulation.check;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.record.Evidence;
+import pay.tessaly.simulation.record.Resource;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+
+/** Promise 2: the gateway did exactly what each final status says, once, and before a client saw that status. */
+public final class MoneyMovesOnce {
+
+    private MoneyMovesOnce() {}
+
+    public static void check(Evidence evidence) {
+        Map<String, List<OperationRecord>> successes = evidence.successesByOwner();
+        for (Resource resource : evidence.resources()) {
+            List<OperationRecord> done = successes.getOrDefault(resource.wish().id(), List.of()).stream()
+                    .filter(operation -> !operation.type().isStartedByGateway())
+                    .toList();
+            List<String> found = done.stream()
+                    .map(operation ->
+                            line(operation.type(), Objects.toString(operation.seller(), ""), operation.amount()))
+                    .sorted()
+                    .toList();
+            List<String> expected = expected(resource, found).sorted().toList();
+            Violation.unless(
+                    found.equals(expected),
+                    "%s is '%s', so the gateway should have %s, but it has %s",
+                    resource,
+                    resource.outcome(),
+                    expected,
+                    found);
+            long seenUs = Timeline.EPOCH_MS * 1000
+                    + resource.ending().map(Reply::receivedUs).orElse(0L);
+            done.forEach(operation -> Violation.unless(
+                    operation.decidedUs() <= seenUs
+                            && operation.currency().equals(resource.wish().currency()),
+                    "%s came after %s was final, or is in another currency",
+                    operation,
+                    resource));
+        }
+    }
+
+    private static Stream<String> expected(Resource resource, List<String> found) {
+        List<Resource.Leg> legs = resource.wish().legs();
+        String hold = line(
+                OperationType.AUTHORIZATION,
+                "",
+                legs.stream().mapToLong(Resource.Leg::amount).sum());
+        return switch (resource.outcome()) {
+            case "completed" ->
+                Stream.concat(Stream.of(hold), legs.stream().map(leg -> line(OperationType.CAPTURE, leg)));
+            case "compensated" ->
+                !found.contains(hold)
+                        ? Stream.empty()
+                        : Stream.concat(
+                                Stream.of(hold, line(OperationType.VOID, "", 0)),
+                                legs.stream()
+                                        .filter(leg -> found.contains(line(OperationType.CAPTURE, leg)))
+                                        .flatMap(leg -> Stream.of(
+                                                line(OperationType.CAPTURE, leg), line(OperationType.REFUND, leg))));
+            case "succeeded" -> Stream.of(line(OperationType.REFUND, legs.getFirst()));
+            case "paid", "returned" -> Stream.of(line(OperationType.PAYOUT, legs.getFirst()));
+            default -> Stream.empty();
+        };
+    }
+
+    private static String line(OperationType type, Resource.Leg leg) {
+        return line(type, leg.seller(), leg.amount());
+    }
+
+    private static String line(OperationType type, String seller, long amount) {
+        return type + " " + seller + ' ' + amount;
+    }
+}

@@ -1,0 +1,104 @@
+package pay.tessaly.simulation.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/**
+ * Replicas that have applied the same entry have the same state, whether they got there live, by a replay or by a
+ * copy. In the end every assignment has caught up, with the same history.
+ */
+public final class ReplicasAgree implements Scenario {
+    private record Point(int shard, long index) {}
+
+    private record State(int term, long historyEnd, int imageHash) {}
+
+    private final World world;
+    private final Map<Point, State> seen = new HashMap<>();
+
+    public ReplicasAgree(World world) {
+        this.world = world;
+        world.time().repeat(500, world::isFaulty, () -> {
+            Machine machine = world.anyMachine();
+            if (machine.isUp()) {
+                machine.node().view().replicas().keySet().forEach(shard -> sample(machine, shard));
+            }
+        });
+    }
+
+    private @Nullable Inspection sample(Machine machine, int shard) {
+        Inspection replica = machine.inspect(shard);
+        if (replica != null) {
+            Point point = new Point(shard, replica.applied().index());
+            State state = new State(
+                    replica.applied().term(),
+                    replica.archive().end(),
+                    Arrays.hashCode(replica.machine().toBytes()));
+            State earlier = seen.computeIfAbsent(point, _ -> state);
+            Violation.unless(
+                    state.equals(earlier), "%s has %s at %s, where there was %s", machine, state, point, earlier);
+        }
+        return replica;
+    }
+
+    @Override
+    public void inspect() {
+        Set<Integer> unsettled = new TreeSet<>();
+        world.placement().orElseThrow().shards().forEach(shard -> unsettled.add(shard.id()));
+        boolean settled = world.time()
+                .passUntil(
+                        () -> {
+                            Placement placement = world.placement().orElseThrow();
+                            unsettled.removeIf(shard -> assignmentsAgree(placement.shard(shard)));
+                            return unsettled.isEmpty();
+                        },
+                        60_000);
+        Violation.unless(settled, "the replicas of %s never caught up: %s", unsettled, world);
+    }
+
+    private boolean assignmentsAgree(Shard shard) {
+        Set<Long> indexes = new HashSet<>();
+        Set<Long> histories = new HashSet<>();
+        for (Shard.ReplicaAssignment assignment : shard.assignments()) {
+            Machine machine = world.machine(assignment.node());
+            Inspection replica = sample(machine, shard.id());
+            ReplicaStatus status =
+                    replica == null ? null : machine.node().view().replicas().get(shard.id());
+            if (replica == null || status == null || status.state() != ReplicaStatus.State.CURRENT) {
+                return false;
+            }
+            indexes.add(replica.applied().index());
+            if (!machine.disk().isDamaged()) {
+                histories.add(checksum(replica.archive()));
+            }
+        }
+        Violation.unless(indexes.size() > 1 || histories.size() <= 1, "the histories of shard %d differ", shard.id());
+        return indexes.size() == 1;
+    }
+
+    private static long checksum(Archive archive) {
+        CRC32C sum = new CRC32C();
+        boolean readable = archive.scan(0, item -> {
+            sum.update(item.key().getBytes(UTF_8));
+            sum.update(item.value().rest());
+            return true;
+        });
+        return readable ? sum.getValue() : -1;
+    }
+}

@@ -1,0 +1,179 @@
+package pay.tessaly.simulation.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One of three nodes is dead, and another restarts. If the dead one was out by then, service must return by itself, also
+ * from an old or empty disk. If not, it must stay down, say why, and return on the operator's command.
+ */
+public final class DeadPeer implements Scenario {
+    private static final long MINUTE_MS = 60_000;
+    private static final long SERVING_MS = 5000;
+
+    /** What a node allows itself on SIGTERM. */
+    private static final long STOPPING_MS = 5000;
+
+    private final World world;
+    private final Timeline time;
+    private final Machine dead;
+    private final Machine restarted;
+    private final Machine third;
+    private boolean lossy;
+
+    private DeadPeer(World world) {
+        this.world = world;
+        time = world.time();
+        List<Machine> machines = new ArrayList<>(world.machines());
+        dead = machines.remove(time.random().nextInt(3));
+        restarted = machines.remove(time.random().nextInt(2));
+        third = machines.getFirst();
+    }
+
+    /** Plays the whole outage, while the traffic of other scenarios goes on. */
+    public static DeadPeer play(World world) {
+        DeadPeer outage = new DeadPeer(world);
+        world.time().passMs(world.time().between(100, 3000));
+        List<Runnable> outages = List.of(
+                outage::restartAfterAMinute,
+                outage::plannedStop,
+                outage::secondCrash,
+                outage::twoOfThreeReturn,
+                outage::survivorDiesWhileAPeerIsOut);
+        world.time().any(outages).run();
+        return outage;
+    }
+
+    /** The forced start loses writes here, so no payment checks can run beside it. */
+    public static DeadPeer playWithLoss(World world) {
+        DeadPeer outage = new DeadPeer(world);
+        outage.lossy = true;
+        outage.forcedStartOnAnOldDisk();
+        return outage;
+    }
+
+    private void restartAfterAMinute() {
+        MemoryDisk before = restarted.disk().copy();
+        dead.cutPower();
+        time.passMs(MINUTE_MS);
+        switch (time.random().nextInt(4)) {
+            case 0 -> restarted.cutPower();
+            case 1 -> restarted.replaceDisk(before);
+            case 2 -> restarted.wipe();
+            default -> List.of(restarted, third).forEach(Machine::cutPower);
+        }
+        List.of(restarted, third).forEach(Machine::start);
+        expectService("restarts after a minute");
+    }
+
+    private void plannedStop() {
+        dead.cutPower();
+        time.passMs(time.between(1, 10_000));
+        Node stopping = restarted.node();
+        Violation.unless(time.passUntil(stopping::leave, STOPPING_MS), "the node wasn't ready to stop: %s", world);
+        restarted.kill();
+        restarted.start();
+        expectService("planned stops");
+    }
+
+    private void secondCrash() {
+        dead.cutPower();
+        time.passMs(time.between(1, 10_000));
+        restarted.cutPower();
+        restarted.start();
+        forceStartWithout(dead);
+        expectService("second crashes");
+    }
+
+    private void twoOfThreeReturn() {
+        world.machines().forEach(Machine::cutPower);
+        List.of(restarted, third).forEach(Machine::start);
+        forceStartWithout(dead);
+        expectService("blackouts that two return from");
+    }
+
+    private void survivorDiesWhileAPeerIsOut() {
+        restarted.cutPower();
+        time.passMs(MINUTE_MS / 2);
+        dead.cutPower();
+        restarted.start();
+        forceStartWithout(dead);
+        expectService("survivors that died while a peer was out");
+    }
+
+    /** The dead node alone keeps the last writes. When it returns, it must not go on from them. */
+    private void forcedStartOnAnOldDisk() {
+        MemoryDisk before = restarted.disk().copy();
+        Set<Machine> all = Set.copyOf(world.machines());
+        List<Runnable> cuts = List.of(
+                world.wires().add(new Wires.Trouble(all, Set.of(third), 1, 0, false)),
+                world.wires().add(new Wires.Trouble(Set.of(third), all, 1, 0, false)));
+        save("lost");
+        time.passMs(1000);
+        dead.kill();
+        restarted.replaceDisk(before);
+        restarted.start();
+        cuts.forEach(Runnable::run);
+        forceStartWithout(dead);
+        expectService("forced starts on an old disk");
+        save("kept");
+        time.passMs(SERVING_MS);
+    }
+
+    private void save(String name) {
+        for (int number = 0; number < 3; number++) {
+            world.client().await("PUT", "/v1/checkouts/" + name + number + "?wait=5", Probe.CHECKOUT);
+        }
+    }
+
+    private void forceStartWithout(Machine gone) {
+        time.passMs(time.between(3000, 30_000));
+        JsonNode status = world.client().get("/v1/cluster");
+        Violation.unless(
+                status.path("shards").valueStream().noneMatch(shard -> shard.has("leader")),
+                "a shard went on without the operator: %s",
+                status);
+        Reply wrong = world.client().await("POST", "/v1/cluster/nodes/" + third + "/start-without", "");
+        Violation.unless(wrong.status() == 409, "a running node was given up: %s", wrong);
+        Reply reply = world.client().await("POST", "/v1/cluster/nodes/" + gone + "/start-without", "");
+        Violation.unless(reply.isSuccess(), "the operator was refused: %s", reply);
+    }
+
+    private void expectService(String after) {
+        Violation.unless(
+                time.passUntil(() -> Leaders.lacking(world).isEmpty(), SERVING_MS),
+                "no service after one of the %s: %s",
+                after,
+                world);
+        time.count(after, 1);
+    }
+
+    @Override
+    public void heal() {
+        dead.start();
+        // Where writes were lost, its folder has another history. The documented way on is an empty one.
+        time.afterMs(SERVING_MS, () -> {
+            if (lossy && dead.node().whyNotReady().contains("another history")) {
+                dead.wipe();
+                dead.start();
+            }
+        });
+    }
+
+    @Override
+    public String unfinished() {
+        return world.isReady() ? "" : "the node that was dead isn't ready";
+    }
+}

@@ -1,0 +1,78 @@
+package pay.tessaly.simulation.fault;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Destroys stored data, but only on one machine at a time: two damaged replicas of a shard are beyond repair. */
+final class Damage {
+    private static final long BACKUP_EVERY_MS = 3000;
+
+    private final World world;
+    private final Timeline time;
+    private final Map<Machine, MemoryDisk> backups = new HashMap<>();
+    private @Nullable Machine damaged;
+
+    Damage(World world) {
+        this.world = world;
+        time = world.time();
+        time.repeat(BACKUP_EVERY_MS, world::isFaulty, () -> {
+            Machine machine = world.anyMachine();
+            backups.put(machine, machine.disk().copy());
+        });
+    }
+
+    void wipe(Machine victim) {
+        if (claim(victim, "wiped disks")) {
+            victim.wipe();
+        }
+    }
+
+    void rollBack(Machine victim) {
+        MemoryDisk backup = backups.getOrDefault(victim, null);
+        if (backup != null && claim(victim, "old disks")) {
+            victim.replaceDisk(backup.copy());
+        }
+    }
+
+    void flipBit(Machine victim) {
+        if (claim(victim, "flipped bits")) {
+            String file = victim.disk().flipBit();
+            time.trace(() -> "a bit flips in " + file);
+            if (time.chance(0.6)) {
+                victim.kill();
+            }
+        }
+    }
+
+    private boolean claim(Machine victim, String what) {
+        boolean moving = world.placement()
+                .map(placement -> placement.shards().stream().anyMatch(shard -> shard.move() != null))
+                .orElse(true);
+        if (moving || (damaged != null && damaged != victim && !isRepaired(damaged))) {
+            return false;
+        }
+        time.trace(() -> "DAMAGE to " + victim);
+        time.count(what, 1);
+        damaged = victim;
+        return true;
+    }
+
+    private static boolean isRepaired(Machine machine) {
+        if (!machine.isUp() || !machine.node().isFounded() || machine.disk().isDamaged() || !machine.isDiskIdle()) {
+            return machine.isRetired();
+        }
+        View view = machine.node().view();
+        return view.placement().shards().stream()
+                .filter(shard -> shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID)
+                .map(shard -> view.replicas().get(shard.id()))
+                .allMatch(status -> status != null && status.state() == ReplicaStatus.State.CURRENT);
+    }
+}

@@ -1,0 +1,85 @@
+package pay.tessaly.simulation.fault;
+
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+
+/** One node is killed, frozen or cut off. Every shard must take writes again within two seconds. */
+public final class Failover implements Scenario {
+    private static final long LIMIT_MS = 2000;
+
+    private final World world;
+    private final Timeline time;
+    private final Machine victim;
+    private Runnable cure = () -> {};
+    private long slowestMs;
+    private int waiting;
+
+    public Failover(World world) {
+        this.world = world;
+        time = world.time();
+        victim = world.anyMachine();
+        time.afterMs(time.between(500, 2000), this::strike);
+    }
+
+    private void strike() {
+        Set<Machine> all = Set.copyOf(world.machines());
+        switch (time.random().nextInt(3)) {
+            case 0 -> {
+                victim.cutPower();
+                cure = victim::start;
+            }
+            case 1 -> cure = victim.freeze();
+            default -> {
+                List<Runnable> cuts = List.of(
+                        world.wires().add(new Wires.Trouble(Set.of(victim), all, 1, 0, false)),
+                        world.wires().add(new Wires.Trouble(all, Set.of(victim), 1, 0, false)));
+                cure = () -> cuts.forEach(Runnable::run);
+            }
+        }
+        time.trace(() -> "FAULT " + victim + " is gone");
+        long struckMs = time.nowMs();
+        for (Machine machine : world.machines()) {
+            for (int number = 0; number < 4 && machine != victim; number++) {
+                write(machine, "/v1/checkouts/" + machine + number, Probe.CHECKOUT, struckMs);
+                write(machine, "/v1/sellers/probe" + number + "/payouts/" + machine, Probe.PAYOUT, struckMs);
+            }
+        }
+    }
+
+    private void write(Machine machine, String path, String json, long struckMs) {
+        waiting++;
+        world.client().call(machine, "PUT", path, json, reply -> {
+            waiting--;
+            slowestMs = Math.max(slowestMs, time.nowMs() - struckMs);
+            Violation.unless(
+                    reply.isSuccess() && slowestMs <= LIMIT_MS, "%d ms after %s went: %s", slowestMs, victim, reply);
+        });
+    }
+
+    @Override
+    public void heal() {
+        Violation.unless(waiting == 0, "writes still wait for %s", victim);
+        time.count("slowest write, up to %d ms".formatted(Math.ceilDiv(slowestMs, 250) * 250), 1);
+        cure.run();
+    }
+
+    /** A node that is back takes its share of the leaders again. */
+    @Override
+    public String unfinished() {
+        for (Shard shard : world.placement().orElseThrow().shards()) {
+            Machine preferred =
+                    world.machine(shard.assignments().get(shard.preferred()).node());
+            if (!preferred.leads(shard.id())) {
+                return preferred + " doesn't lead shard " + shard.id();
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,243 @@
+package pay.tessaly.simulation.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Has the gateway do all that it does by itself, and works out from its true record what the books must then show. */
+final class LateFacts {
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final Set<String> SETTLED = Set.of("sale", "capture_held", "capture_reversed", "refund_paid");
+
+    /** A chargeback of one of the last few captures meets its checkout while that is open. */
+    private static final int RECENT = 4;
+
+    private final World world;
+    private final Timeline time;
+    private final Map<String, JsonNode> failed = new TreeMap<>();
+    private boolean retriesCallbacks = true;
+
+    LateFacts(World world) {
+        this.world = world;
+        time = world.time();
+        time.repeat(500, world::isFaulty, this::draw);
+        // A failure has no row, so only the gateway's retries get its callback through.
+        time.repeat(3000, () -> retriesCallbacks, () -> failed.values().forEach(this::callBack));
+    }
+
+    private void draw() {
+        switch (time.random().nextInt(12)) {
+            case 0, 1, 2, 3, 4 -> takeBack(OperationType.CAPTURE, "/sim/chargebacks");
+            case 5, 6 -> takeBack(OperationType.CHARGEBACK, "/sim/chargeback-reversals");
+            case 7, 8 -> takeBack(OperationType.PAYOUT, "/sim/payout-returns");
+            case 9, 10 -> failLate();
+            default -> {
+                String call = time.any(List.of("fees", "bank-transfers", "unknown-rows"));
+                long amount = time.between(1, 500) * (call.equals("fees") || time.chance(0.5) ? 1 : -1);
+                world.gateway().control("POST", "/sim/" + call, "{\"currency\": \"USD\", \"amount\": " + amount + '}');
+            }
+        }
+    }
+
+    private void takeBack(OperationType type, String call) {
+        List<OperationRecord> all = succeeded()
+                .filter(each -> each.type() == type && (each.checkout() != null || each.payout() != null))
+                .toList();
+        if (!all.isEmpty()) {
+            OperationRecord chosen =
+                    time.any(all.subList(time.chance(0.5) ? Math.max(0, all.size() - RECENT) : 0, all.size()));
+            long amount = time.chance(0.5) ? 1 + time.random().nextLong(chosen.amount()) : chosen.amount();
+            world.gateway()
+                    .control("POST", call, "{\"operation\": \"" + chosen.id() + "\", \"amount\": " + amount + '}');
+        }
+    }
+
+    /** It picks from the journal, since an operation that fails before its success is known is only a decline. */
+    private void failLate() {
+        List<OperationRecord> all = succeeded()
+                .filter(each -> each.type() == OperationType.REFUND || each.type() == OperationType.CAPTURE)
+                .filter(each -> each.checkout() != null)
+                .toList();
+        List<OperationRecord> refunds =
+                all.stream().filter(each -> each.type() == OperationType.REFUND).toList();
+        if (all.isEmpty()) {
+            return;
+        }
+        OperationRecord chosen = time.any(refunds.isEmpty() || time.chance(0.5) ? all : refunds);
+        world.client().call("GET", "/v1/checkouts/" + chosen.checkout() + "/entries", "", reply -> {
+            if (world.isFaulty()
+                    && reply.body()
+                            .path("entries")
+                            .valueStream()
+                            .anyMatch(entry -> isOf(chosen.id()).test(entry)
+                                    && SETTLED.contains(entry.path("kind").asString()))) {
+                Response answer =
+                        world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + chosen.id() + "\"}");
+                JSON.readTree(answer.body()).path("operations").forEach(each -> failed.put(chosen.id(), each));
+            }
+        });
+    }
+
+    private void callBack(JsonNode operation) {
+        world.gateway().callBack("{\"operation\": " + operation + '}');
+    }
+
+    void awaitFailures() {
+        for (int tries = 0;
+                !listed().stream()
+                        .map(each -> each.path("gateway_operation").asString())
+                        .toList()
+                        .containsAll(failed.keySet());
+                tries++) {
+            Violation.unless(tries < 20, "some of these failures are never booked: %s", failed.values());
+            time.passMs(3000);
+        }
+        retriesCallbacks = false;
+    }
+
+    /** What the failures add to the feed's total, by currency. */
+    Map<String, Long> outsideFeed() {
+        Map<String, Long> sums = new TreeMap<>();
+        failed.values()
+                .forEach(each -> sums.merge(
+                        each.path("currency").asString(),
+                        each.path("amount").asLong()
+                                * (each.path("type").asString().equals("capture") ? -1 : 1),
+                        Long::sum));
+        return sums;
+    }
+
+    Stream<OperationRecord> unknownRows() {
+        return succeeded().filter(each -> each.type() == OperationType.RESERVE_HOLD);
+    }
+
+    static boolean isAboutLeg(JsonNode found) {
+        return found.path("cause").asString().endsWith("_refunded");
+    }
+
+    /**
+     * A leg has a break exactly if its shopper got back more than they paid, or less although the checkout was undone.
+     * One may have come and gone only if money came back.
+     */
+    void checkLegBreaks(List<JsonNode> breaks) {
+        List<String> expected = new ArrayList<>();
+        List<String> cameBack = new ArrayList<>();
+        List<OperationRecord> all = world.gateway().operations();
+        for (OperationRecord capture : all) {
+            if (capture.type() == OperationType.CAPTURE && capture.checkout() != null) {
+                List<OperationRecord> family = all.stream()
+                        .filter(each -> each.id().equals(capture.id()) || Objects.equals(each.parent(), capture.id()))
+                        .toList();
+                String leg = capture.checkout() + ' ' + capture.seller();
+                long kept = family.stream()
+                        .filter(each -> each.status() == OperationStatus.SUCCEEDED)
+                        .mapToLong(LateFacts::net)
+                        .sum();
+                if (family.stream()
+                        .anyMatch(each ->
+                                each.type() == OperationType.CHARGEBACK_REVERSAL || failed.containsKey(each.id()))) {
+                    cameBack.add(leg);
+                }
+                if (kept < 0
+                        || (kept > 0 && cameBack.contains(leg) && isCompensated(requireNonNull(capture.checkout())))) {
+                    expected.add(leg + (kept < 0 ? " over_refunded " : " under_refunded ") + Math.abs(kept));
+                }
+            }
+        }
+        List<String> found = new ArrayList<>();
+        for (JsonNode each : breaks) {
+            String leg =
+                    each.path("checkout").asString() + ' ' + each.path("seller").asString();
+            if (!each.path("resolution").asString("").equals("matched") || !cameBack.contains(leg)) {
+                found.add(leg + ' ' + each.path("cause").asString() + ' ' + each.at("/gateway/amount"));
+            }
+        }
+        expected.sort(null);
+        found.sort(null);
+        Violation.unless(found.equals(expected), "the legs' breaks should be %s, but are %s", expected, found);
+    }
+
+    private boolean isCompensated(String checkout) {
+        return world.client()
+                .get("/v1/checkouts/" + checkout)
+                .path("status")
+                .asString()
+                .equals("compensated");
+    }
+
+    /** Each is listed once, and its entries add up to what it moved. */
+    void checkEntries() {
+        List<JsonNode> journal = Trade.readAll(world, "/v1/journal?limit=1000&after=", "", "entries");
+        List<JsonNode> listed = listed();
+        List<OperationRecord> facts = succeeded()
+                .filter(fact -> fact.type().isStartedByGateway() && fact.type() != OperationType.RESERVE_HOLD)
+                .toList();
+        Violation.unless(listed.size() == facts.size() + failed.size(), "%d late facts are listed", listed.size());
+        for (OperationRecord fact : facts) {
+            long cleared = journal.stream()
+                    .filter(isOf(fact.id()))
+                    .flatMap(entry -> entry.path("postings").valueStream())
+                    .filter(posting -> posting.path("account").asString().equals("gateway:clearing"))
+                    .mapToLong(posting -> posting.path("debit").asLong()
+                            - posting.path("credit").asLong())
+                    .sum();
+            Violation.unless(
+                    cleared == net(fact)
+                            && listed.stream().filter(isOf(fact.id())).count() == 1,
+                    "%s is booked as %d, or not listed once",
+                    fact,
+                    cleared);
+            if (fact.type() == OperationType.PAYOUT_RETURN) {
+                JsonNode payout = world.client().get("/v1/sellers/" + fact.seller() + "/payouts/" + fact.payout());
+                Violation.unless(payout.path("status").asString().equals("returned"), "%s should be returned", payout);
+            }
+        }
+        listed.forEach(fact -> time.count("late fact: " + fact.path("type").asString(), 1));
+        time.count(
+                "chargebacks that met an open refund or checkout",
+                journal.stream()
+                        .filter(entry -> entry.path("kind").asString().equals("clawback_held"))
+                        .count());
+        for (String currency : List.of("USD", "EUR")) {
+            JsonNode due = world.client().get("/v1/accounts/platform:refunds_due?currency=" + currency);
+            Violation.unless(due.path("balance").asLong() == 0, "refunds are still due at rest: %s", due);
+        }
+    }
+
+    private List<JsonNode> listed() {
+        return Trade.readAll(world, "/v1/late-facts?limit=7&after=", "", "late_facts");
+    }
+
+    private static Predicate<JsonNode> isOf(String operation) {
+        return each -> each.path("gateway_operation").asString("").equals(operation);
+    }
+
+    private Stream<OperationRecord> succeeded() {
+        return world.gateway().operations().stream().filter(each -> each.status() == OperationStatus.SUCCEEDED);
+    }
+
+    private static long net(OperationRecord operation) {
+        return operation.amount() * sign(operation.type().label());
+    }
+
+    /** Which way a row's amount counts. */
+    static int sign(String type) {
+        return Set.of("refund", "payout", "chargeback", "fee").contains(type) ? -1 : 1;
+    }
+}

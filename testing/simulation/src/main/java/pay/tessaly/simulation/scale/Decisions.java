@@ -1,0 +1,175 @@
+package pay.tessaly.simulation.scale;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+
+/**
+ * A key is revoked while some nodes are away, and its holder keeps trying every node. Once the revocation is answered, the
+ * key works nowhere, and every node that is connected hears of it. Another key works throughout, even with no directory.
+ */
+public final class Decisions implements Scenario {
+    private static final String PROBE = "/v1/intake";
+
+    private enum Absence {
+        KILLED,
+        CUT_OFF,
+        FROZEN,
+        DISK_STALLED,
+        /** One node keeps a single link, to any other. */
+        ONE_LINK
+    }
+
+    private final World world;
+    private final Timeline time;
+    private final String leaked;
+    private final String kept;
+    private long revokedUs = Long.MAX_VALUE;
+
+    public static Shape shape(Timeline time) {
+        return Shape.small(time)
+                .withNodes(time.random().nextInt(3, 16), 3)
+                .withShards(3, 2)
+                .withFaultyMs(1000);
+    }
+
+    public Decisions(World world) {
+        this.world = world;
+        time = world.time();
+        leaked = createKey("leaked");
+        kept = createKey("kept");
+        time.repeat(10, world::isFaulty, this::tryLeakedKey);
+        time.passMs(time.between(100, 3000));
+
+        Absence absence = time.any(List.of(Absence.values()));
+        Set<Machine> away = absence == Absence.ONE_LINK || time.chance(0.3) ? Set.of(world.anyMachine()) : anyZone();
+        time.trace(() -> "FAULT " + absence + " at " + sorted(away));
+        time.count("absence: " + absence, 1);
+        List<Runnable> cures = sorted(away).stream()
+                .map(machine -> begin(absence, machine, away))
+                .toList();
+        time.passMs(time.between(10, 8000));
+        Reply reply = world.client().await("DELETE", "/v1/keys/leaked", "");
+        Violation.unless(reply.isSuccess(), "the key wasn't revoked: %s", reply);
+        revokedUs = time.nowUs();
+
+        boolean stillHears = absence == Absence.ONE_LINK || absence == Absence.DISK_STALLED;
+        await(machine -> (away.contains(machine) && !stillHears) || knows(machine), 15_000, "hear of the revocation");
+        time.passMs(time.between(10, 8000));
+        cures.forEach(Runnable::run);
+        await(machine -> knows(machine) && machine.node().whyNotReady().isEmpty(), 20_000, "catch up");
+        if (world.machines().size() >= 6 && time.chance(0.5)) {
+            loseTheDirectory();
+        }
+    }
+
+    private String createKey(String name) {
+        return world.client()
+                .await("POST", "/v1/keys", "{\"name\": \"" + name + "\", \"scope\": \"read-only\"}")
+                .text("key");
+    }
+
+    private void tryLeakedKey() {
+        world.client().callWithKey(leaked, world.anyMachine(), "GET", PROBE, "", reply -> {
+            Violation.unless(!reply.isSuccess() || reply.sentUs() < revokedUs, "a revoked key worked: %s", reply);
+            time.count("calls with the leaked key that got " + reply.status(), 1);
+        });
+    }
+
+    private Set<Machine> anyZone() {
+        String zone = world.anyMachine().node().self().zone();
+        Set<Machine> machines = world.machines().stream()
+                .filter(machine -> machine.node().self().zone().equals(zone))
+                .collect(Collectors.toSet());
+        // Two of four would leave no majority.
+        return 2 * machines.size() < world.machines().size() ? machines : Set.of(world.anyMachine());
+    }
+
+    private List<Machine> sorted(Set<Machine> machines) {
+        return world.machines().stream().filter(machines::contains).toList();
+    }
+
+    private Runnable begin(Absence absence, Machine machine, Set<Machine> away) {
+        List<Machine> others = new ArrayList<>(world.machines());
+        others.removeAll(away);
+        return switch (absence) {
+            case KILLED -> {
+                machine.kill();
+                yield machine::start;
+            }
+            case CUT_OFF -> cut(machine, others);
+            case FROZEN -> machine.freeze();
+            case DISK_STALLED -> machine.stallDisk();
+            case ONE_LINK -> {
+                others.remove(time.any(others));
+                yield cut(machine, others);
+            }
+        };
+    }
+
+    private Runnable cut(Machine machine, List<Machine> others) {
+        boolean holds = time.chance(0.5);
+        double loss = holds ? 0 : 1;
+        Runnable out = world.wires().add(new Wires.Trouble(Set.of(machine), Set.copyOf(others), loss, 0, holds));
+        Runnable in = world.wires().add(new Wires.Trouble(Set.copyOf(others), Set.of(machine), loss, 0, holds));
+        return () -> {
+            out.run();
+            in.run();
+        };
+    }
+
+    private static boolean knows(Machine machine) {
+        Placement newest = machine.isUp() ? machine.node().view().settings().newest() : null;
+        return newest != null && newest.settings().containsKey("revoked-key/leaked");
+    }
+
+    private void await(Predicate<Machine> done, long limitMs, String what) {
+        time.passUntil(() -> world.machines().stream().allMatch(done), limitMs);
+        List<Machine> late = world.machines().stream().filter(done.negate()).toList();
+        Violation.unless(late.isEmpty(), "%s didn't %s in %d ms", late, what, limitMs);
+    }
+
+    /** Its shards go down with it, which must make no other node unready. */
+    private void loseTheDirectory() {
+        time.passMs(2000);
+        Shard directory = world.placement().orElseThrow().shard(Shard.DIRECTORY_ID);
+        List<Machine> dead = List.of(world.machine(directory.node(0)), world.machine(directory.node(1)));
+        dead.forEach(Machine::kill);
+        for (int second = 0; second < 12; second++) {
+            time.passMs(1000);
+            for (Machine machine :
+                    world.machines().stream().filter(Machine::isUp).toList()) {
+                String why = machine.node().whyNotReady();
+                Violation.unless(why.isEmpty(), "with no directory, %s is unready: %s", machine, why);
+                world.client()
+                        .callWithKey(
+                                kept,
+                                machine,
+                                "GET",
+                                PROBE,
+                                "",
+                                reply -> Violation.unless(
+                                        reply.isSuccess(), "with no directory, a good key failed: %s", reply));
+            }
+        }
+        time.passMs(100);
+        dead.forEach(Machine::start);
+    }
+
+    @Override
+    public String unfinished() {
+        return world.isReady() ? "" : "some node is unready";
+    }
+}

@@ -1,0 +1,141 @@
+package pay.tessaly.simulation.script;
+
+import static pay.tessaly.simulation.script.PeerMessage.Kind.APPENDED;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.PRE_VOTE;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.PRE_VOTED;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.PROBE;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.REPORT;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.VOTE;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.VOTED;
+
+import java.util.List;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Plays one script on an idle cluster of three. In each, a single rule keeps the shard safe. */
+public final class CloseCalls implements Scenario {
+    private static final String PATH = "/v1/checkouts/close-call";
+
+    /** Time enough for a replica to start, and for an election that nothing stands in the way of. */
+    private static final long ELECTION_MS = 2500;
+
+    private final World world;
+    private final Stage stage;
+
+    public CloseCalls(World world) {
+        this.world = world;
+        stage = new Stage(world);
+    }
+
+    @Override
+    public void inspect() {
+        List<Runnable> scripts = List.of(
+                this::reportFromBeforeAWipe, this::voteFromALostDisk, this::restartInALease, this::lateHandOver);
+        stage.settle();
+        world.time().any(scripts).run();
+        stage.letThrough(_ -> true);
+        stage.await(world::isReady, "the cluster to recover");
+        save(PATH + "-afterwards");
+    }
+
+    /** An old report says that the leader's log is short. Believing it, a wiped follower would elect one that is. */
+    private void reportFromBeforeAWipe() {
+        Machine leader = stage.leader();
+        Machine wiped = stage.anyBut(leader);
+        Machine behind = stage.anyBut(leader, wiped);
+        wiped.kill();
+        wiped.start();
+        PeerMessage oldReport = stage.next(message -> message.is(REPORT, leader, wiped));
+        stage.passMs(ELECTION_MS);
+
+        stage.letThrough(message -> !message.isRaft() || !message.involves(behind));
+        save(PATH);
+        stage.letThrough(message -> !message.involves(leader));
+        wiped.wipe();
+        wiped.start();
+        stage.next(message -> message.is(PROBE, wiped, leader));
+        oldReport.arrival().run();
+        stage.passMs(ELECTION_MS);
+
+        stage.letThrough(_ -> true);
+        world.client().get(PATH);
+        world.time().count("reports from before a wipe", 1);
+    }
+
+    /** Two candidates stand in one term. The third votes for one, goes back to an old disk, and is asked by the other. */
+    private void voteFromALostDisk() {
+        Machine voter = stage.leader();
+        MemoryDisk oldDisk = voter.disk().copy();
+        stage.letThrough(message -> !message.isRaft()
+                || (message.kind() == PRE_VOTE && message.to() == voter)
+                || (message.kind() == PRE_VOTED && message.from() == voter));
+        PeerMessage first = stage.next(message -> message.kind() == VOTE && message.to() == voter);
+        Runnable releaseFirst = first.from().holdTimers();
+        Machine rival = stage.anyBut(voter, first.from());
+        PeerMessage second = stage.next(message -> message.is(VOTE, rival, voter));
+        Runnable releaseSecond = rival.holdTimers();
+
+        first.arrival().run();
+        PeerMessage granted = stage.next(message -> message.is(VOTED, voter, first.from()));
+        voter.replaceDisk(oldDisk);
+        voter.start();
+        stage.passMs(ELECTION_MS);
+        second.arrival().run();
+        stage.next(message -> message.is(VOTED, voter, rival)).arrival().run();
+        granted.arrival().run();
+        stage.await(() -> Stage.leads(first.from()), "the first vote to count");
+
+        releaseFirst.run();
+        releaseSecond.run();
+        world.time().count("votes from a lost disk", 1);
+    }
+
+    /** The one follower that renews the lease restarts, while the other is asking for votes. */
+    private void restartInALease() {
+        Machine leader = stage.leader();
+        Machine follower = stage.anyBut(leader);
+        Machine rival = stage.anyBut(leader, follower);
+        stage.letThrough(message -> !message.isBetween(leader, rival));
+        stage.passMs(ELECTION_MS);
+        stage.next(message -> message.is(APPENDED, follower, leader));
+
+        stage.letThrough(message -> !message.isRaft() || !message.involves(leader));
+        follower.kill();
+        follower.start();
+        stage.passMs(ELECTION_MS);
+        world.time().count("restarts in a lease", 1);
+    }
+
+    /** A hand-over fails, and the leader carries on. Then the heir's call for votes makes the third forget its leader. */
+    private void lateHandOver() {
+        Machine heir = stage.leader();
+        stage.letThrough(message -> !message.involves(heir));
+        stage.passMs(ELECTION_MS);
+        Machine leader = stage.leader();
+        Machine third = stage.anyBut(heir, leader);
+        stage.letThrough(message -> message.kind() != VOTE);
+        PeerMessage late = stage.next(message -> message.is(VOTE, heir, third));
+
+        stage.letThrough(message -> !message.involves(heir));
+        Runnable release = heir.holdTimers();
+        stage.await(() -> Stage.holdsLease(leader), "the leader to carry on");
+        stage.passMs(ELECTION_MS);
+        stage.next(message -> message.is(APPENDED, third, leader));
+        stage.letThrough(message -> !message.involves(leader));
+        late.arrival().run();
+        stage.passMs(ELECTION_MS);
+
+        release.run();
+        world.time().count("late hand-overs", 1);
+    }
+
+    private void save(String path) {
+        Reply reply = world.client().await("PUT", path, Probe.CHECKOUT);
+        Violation.unless(reply.isSuccess(), "a checkout wasn't saved: %s", reply);
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.simulation.script;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.simulation.world.Machine;
+
+/**
+ * A message between two replicas, on its way.
+ *
+ * @param arrival delivers it, each time that it is run
+ */
+record PeerMessage(Machine from, Machine to, Kind kind, boolean carriesMark, Runnable arrival) {
+    private static final int NUMBERS_BEFORE_ENTRIES = 5;
+
+    /** Raft's messages in the order of their tags, then a replica's others. */
+    enum Kind {
+        APPEND,
+        APPENDED,
+        NOT_APPENDED,
+        SNAPSHOT,
+        PRE_VOTE,
+        PRE_VOTED,
+        VOTE,
+        VOTED,
+        TAKE_OVER,
+        PROBE,
+        REPORT,
+        LEAVING,
+        STOPPING,
+        MAY_STOP,
+        EXCLUDED
+    }
+
+    static PeerMessage read(Machine from, Machine to, Decoder body, Runnable arrival) {
+        skip(2 + Shard.REPLICAS, body);
+        int type = body.count();
+        if (type > 0) {
+            return new PeerMessage(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], false, arrival);
+        }
+        skip(1, body);
+        Kind kind = Kind.values()[body.count()];
+        return new PeerMessage(from, to, kind, kind == Kind.APPEND && hasMark(body), arrival);
+    }
+
+    private static boolean hasMark(Decoder append) {
+        skip(NUMBERS_BEFORE_ENTRIES, append);
+        return append.list(LogItem::read).stream().anyMatch(item -> QuorumMark.isMark(item.batch()));
+    }
+
+    private static void skip(int numbers, Decoder body) {
+        for (int skipped = 0; skipped < numbers; skipped++) {
+            body.number();
+        }
+    }
+
+    boolean isRaft() {
+        return kind.compareTo(Kind.PROBE) < 0;
+    }
+
+    boolean involves(Machine machine) {
+        return from == machine || to == machine;
+    }
+
+    boolean isBetween(Machine one, Machine other) {
+        return involves(one) && involves(other);
+    }
+
+    boolean is(Kind wanted, Machine sender, Machine receiver) {
+        return kind == wanted && from == sender && to == receiver;
+    }
+}

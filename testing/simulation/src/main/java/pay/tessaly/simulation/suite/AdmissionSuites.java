@@ -1,0 +1,47 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.admission.Contention;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+
+/** One suite for each story of {@link Contention}. */
+public final class AdmissionSuites {
+    private AdmissionSuites() {}
+
+    public static Stream<Suites.Listed> all() {
+        return Stream.of(
+                listed("capture-burst", Contention::captureBurst, 2),
+                listed("capture-flood", story -> story.captureBurst(120_000, 100, 900), 0),
+                listed("payout-run", Contention::payoutRun, 2),
+                listed("slow-gateway", Contention::slowGateway, 2),
+                listed("stray-refusals", Contention::strayRefusals, 3),
+                listed("pending-payouts", Contention::pendingPayouts, 2),
+                listed("brownout", Contention::brownout, 2));
+    }
+
+    private static Suites.Listed listed(String name, Consumer<Contention> story, int quickSeeds) {
+        return new Suites.Listed(
+                new Suite(
+                        name,
+                        AdmissionSuites::shape,
+                        world -> List.of(new Scenario() {
+                            @Override
+                            public void inspect() {
+                                story.accept(new Contention(world));
+                            }
+                        })),
+                quickSeeds);
+    }
+
+    private static Shape shape(Timeline time) {
+        return Shape.small(time)
+                .withShards(time.any(List.of(2, 6)), time.any(List.of(1, 3)))
+                .withLogSegmentBytes(1 << 20)
+                .withKeyTtlMs(86_400_000)
+                .withFaultyMs(1000);
+    }
+}

@@ -1,0 +1,58 @@
+package pay.tessaly.simulation.suite;
+
+import static pay.tessaly.simulation.suite.Suites.payments;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.consensus.DeadPeer;
+import pay.tessaly.simulation.consensus.Overload;
+import pay.tessaly.simulation.consensus.SlowDisks;
+import pay.tessaly.simulation.script.Absences;
+import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** The suites of this package. */
+public final class ConsensusSuites {
+    private ConsensusSuites() {}
+
+    public static Stream<Listed> all() {
+        return Stream.of(
+                new Listed(
+                        new Suite(
+                                "slow-disks",
+                                time -> Shape.small(time)
+                                        .withLogSegmentBytes(1 << 20)
+                                        .withFaultyMs(5000),
+                                world -> payments(world, 300, new SlowDisks(world))),
+                        15),
+                new Listed(
+                        new Suite("overload", Overload::shape, world -> payments(world, 50, new Overload(world))), 3),
+                new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
+                new Listed(
+                        new Suite(
+                                "forced-loss",
+                                ConsensusSuites::threeNodes,
+                                world -> List.of(DeadPeer.playWithLoss(world), new ReplicasAgree(world))),
+                        5),
+                new Listed(
+                        new Suite(
+                                "absences",
+                                time -> threeNodes(time).withShards(1, 1).withLogSegmentBytes(1 << 20),
+                                world -> List.of(new Absences(world), new ReplicasAgree(world))),
+                        30));
+    }
+
+    private static Shape threeNodes(Timeline time) {
+        return Shape.small(time).withNodes(3, 0).withKeyTtlMs(86_400_000).withFaultyMs(1000);
+    }
+
+    private static List<Scenario> deadPeer(World world) {
+        List<Scenario> parts = payments(world, 400);
+        parts.addFirst(DeadPeer.play(world));
+        return parts;
+    }
+}

@@ -1,0 +1,45 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.check.Fence;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.payments.BrokenBounds;
+import pay.tessaly.simulation.payments.StuckCalls;
+import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Shape;
+
+/** The suites in which the gateway breaks its word. The nodes believe that it keeps keys for a day. */
+public final class GatewaySuites {
+    private static final long DAY_MS = 86_400_000;
+
+    private GatewaySuites() {}
+
+    public static Stream<Listed> all() {
+        return Stream.concat(
+                AdmissionSuites.all(),
+                Stream.of(
+                        new Listed(
+                                new Suite(
+                                        "broken-bounds",
+                                        time -> Shape.small(time)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(time.between(20_000, 70_000)),
+                                        world -> List.of(
+                                                new Faults(world),
+                                                new BrokenBounds(world),
+                                                new Fence(world),
+                                                new ReplicasAgree(world))),
+                                24),
+                        new Listed(
+                                new Suite(
+                                        "stuck-calls",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new StuckCalls(world))),
+                                2)));
+    }
+}

@@ -1,0 +1,33 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.check.Fence;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.payments.ExpiringHolds;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Parked holds that end under faults. Those of {@code old-holds} are placed before the cluster's upgrade. */
+final class HoldSuites {
+    private HoldSuites() {}
+
+    static Stream<Suites.Listed> all() {
+        return Stream.of(
+                new Suites.Listed(new Suite("holds", HoldSuites::shape, HoldSuites::scenarios), 3),
+                new Suites.Listed(
+                        new Suite("old-holds", HoldSuites::shape, HoldSuites::scenarios, FeatureLevel.V0_2), 2));
+    }
+
+    private static Shape shape(Timeline time) {
+        return Shape.small(time).withShards(1, 1).withLogSegmentBytes(20_000);
+    }
+
+    private static List<Scenario> scenarios(World world) {
+        return List.of(new ExpiringHolds(world), new Faults(world), new Fence(world), new ReplicasAgree(world));
+    }
+}

@@ -1,0 +1,54 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.fault.Fault;
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.payments.Payments;
+import pay.tessaly.simulation.storage.HistoryDamage;
+import pay.tessaly.simulation.storage.LogDamage;
+import pay.tessaly.simulation.storage.WrongFolder;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+
+/** The suites of this package. */
+public final class StorageSuites {
+    private static final List<Fault> KEEPING_DATA = List.of(
+            Fault.KILL,
+            Fault.POWER_CUT,
+            Fault.POWER_CUT_IN_DISK_OPERATION,
+            Fault.POWER_CUT_IN_RECOVERY,
+            Fault.BLACKOUT,
+            Fault.STALLED_DISK,
+            Fault.ISOLATION,
+            Fault.LOSSY_NETWORK);
+
+    private StorageSuites() {}
+
+    public static Stream<Suites.Listed> all() {
+        return Stream.of(
+                new Suites.Listed(
+                        new Suite(
+                                "damaged-histories",
+                                time -> threeNodes(time).withLogSegmentBytes((int) time.between(200, 2000)),
+                                world -> Suites.payments(
+                                        world, 150, new Faults(world, KEEPING_DATA), new HistoryDamage(world))),
+                        40),
+                new Suites.Listed(
+                        new Suite(
+                                "damaged-logs",
+                                time -> threeNodes(time).withFaultyMs(100),
+                                world -> List.of(new LogDamage(world))),
+                        100),
+                new Suites.Listed(
+                        new Suite(
+                                "wrong-folder",
+                                time -> threeNodes(time).withFaultyMs(7000),
+                                world -> List.of(new WrongFolder(world), new Payments(world, 150))),
+                        30));
+    }
+
+    private static Shape threeNodes(Timeline time) {
+        return Shape.small(time).withNodes(3, 0);
+    }
+}

@@ -1,0 +1,2 @@
+/** Every kind of run. */
+package pay.tessaly.simulation.suite;

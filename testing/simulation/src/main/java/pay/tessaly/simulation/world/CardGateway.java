@@ -1,0 +1,148 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.gatewaysimulator.model.DumpPage;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
+import pay.tessaly.gatewaysimulator.rules.Surroundings;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** The simulated gateway's rules, on simulated time and wires. */
+public final class CardGateway implements Surroundings {
+    static final String KEY = "gateway-key";
+    static final String WEBHOOK_SECRET = "whsec_c2ltdWxhdGlvbg==";
+
+    private final World world;
+    private final Timeline time;
+    private final SimulatedGateway gateway;
+    private final Handler handler;
+    private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
+
+    private Function<Request, @Nullable Response> interceptor = _ -> null;
+
+    CardGateway(World world) {
+        this.world = world;
+        time = world.time();
+        gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, time.random().nextLong(), 1);
+        Handler rules = gateway.handler(this);
+        handler = (request, respond) -> {
+            Response instead = interceptor.apply(request);
+            if (instead == null) {
+                rules.handle(request, respond);
+            } else {
+                respond.accept(instead);
+            }
+        };
+        gateway.schedule(
+                new Schedule(
+                        List.of(Weather.INSTANT),
+                        1,
+                        null,
+                        world.shape().keyTtlMs() / 1000.0,
+                        time.random().nextLong(),
+                        List.of(URI.create("http://cluster"))),
+                nowUs());
+    }
+
+    public void setWeather(Weather weather) {
+        gateway.schedule(Schedule.steady(weather), nowUs());
+    }
+
+    /** From now on, a request that this has an answer for never reaches the gateway's rules. */
+    public void intercept(Function<Request, @Nullable Response> answers) {
+        interceptor = answers;
+    }
+
+    /** Posts a signed callback, as the gateway does when it retries an old one. */
+    public void callBack(String json) {
+        byte[] body = json.getBytes(UTF_8);
+        String timestamp = Long.toString(nowUs() / 1_000_000);
+        String signature = new WebhookSecret(WEBHOOK_SECRET).sign("retry", timestamp, body);
+        Headers headers =
+                Headers.of("webhook-id", "retry", "webhook-timestamp", timestamp, "webhook-signature", signature);
+        post(URI.create("http://cluster"), new Request("POST", "/v1/gateway/events", headers, body), 5000, _ -> {});
+    }
+
+    /** Tells the listener of each call at the moment that a node starts it. */
+    public void onCall(BiConsumer<Machine, Request> listener) {
+        listeners.add(listener);
+    }
+
+    /** Calls the control API, under {@code /sim/}. */
+    public Response control(String method, String target, String json) {
+        List<Response> answers = new ArrayList<>();
+        Headers headers = Headers.of("authorization", "Bearer " + KEY);
+        handler.handle(new Request(method, target, headers, json.getBytes(UTF_8)), answers::add);
+        return answers.getFirst();
+    }
+
+    /** The whole settlement feed, planted breaks included. It lets time pass, so it is not for use inside an event. */
+    public String settlements() {
+        List<Response> answers = new ArrayList<>();
+        Request request = Request.get("/v1/settlements?limit=100000", Headers.of("authorization", "Bearer " + KEY));
+        world.exchange(handler, request, 5000, answers::add);
+        time.passUntil(() -> !answers.isEmpty(), 10_000);
+        return answers.getFirst().status() == 200 ? answers.getFirst().bodyText() : settlements();
+    }
+
+    /** Whether no request is held up or running, and no operation is pending. */
+    public boolean isIdle() {
+        return gateway.stats().unsettled() == 0;
+    }
+
+    /** The true record of every operation. */
+    public List<OperationRecord> operations() {
+        List<OperationRecord> all = new ArrayList<>();
+        for (int number = 0; ; number++) {
+            DumpPage page = gateway.dump(number);
+            all.addAll(page.operations());
+            if (!page.more()) {
+                return all;
+            }
+        }
+    }
+
+    HttpGateway.Endpoint endpoint(Machine caller, Loop loop) {
+        return (request, timeoutMs, then) -> {
+            time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
+            listeners.forEach(listener -> listener.accept(caller, request));
+            world.exchange(handler, request, timeoutMs, response -> {
+                time.trace(
+                        () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
+                loop.execute(() -> then.accept(response));
+            });
+        };
+    }
+
+    @Override
+    public long nowUs() {
+        return Timeline.EPOCH_MS * 1000 + time.nowUs();
+    }
+
+    @Override
+    public void schedule(long delayUs, Runnable task) {
+        time.afterUs(delayUs, task);
+    }
+
+    @Override
+    public void post(URI node, Request request, long timeoutMs, Consumer<Response> onResponse) {
+        time.trace(() -> "the gateway calls back: " + Client.describe(request));
+        world.exchange(world.anyMachine()::handle, request, timeoutMs, onResponse);
+    }
+}

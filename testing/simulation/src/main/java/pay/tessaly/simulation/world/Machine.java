@@ -1,0 +1,304 @@
+package pay.tessaly.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Route;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.config.NodeConfig;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ClusterSettings;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.node.Server;
+import pay.tessaly.node.ServerConfig;
+
+/** A computer that runs one real {@link Server}. */
+public final class Machine {
+    /** How far its steady clock may run fast or slow. */
+    private static final int MAX_DRIFT_PER_MILLION = 1000;
+
+    private final World world;
+    private final Timeline time;
+    private final int driftPerMillion;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private Member member;
+    private String clusterSecret = Client.ADMIN_KEY;
+    private MemoryDisk disk;
+    private NodeProcess process;
+    private @Nullable Server server;
+    private @Nullable List<Runnable> heldTimers;
+    private FeatureLevel build;
+    private long wallErrorMs;
+    private boolean acceptDataLoss;
+    private boolean retired;
+    private NodeProcess.@Nullable Strand logWriter;
+    private long logDelayUs;
+    private ToLongFunction<Message> messageCostUs = _ -> 0;
+
+    Machine(World world, Member member) {
+        this.world = world;
+        this.member = member;
+        time = world.time();
+        build = world.build();
+        disk = new MemoryDisk(time);
+        driftPerMillion = time.random().nextInt(-MAX_DRIFT_PER_MILLION, MAX_DRIFT_PER_MILLION);
+        process = new NodeProcess(time, name());
+        process.die();
+    }
+
+    public String name() {
+        return member.name();
+    }
+
+    String address() {
+        return member.address();
+    }
+
+    /** For its next start. */
+    void setAddress(String address) {
+        member = member.at(address);
+    }
+
+    public MemoryDisk disk() {
+        return disk;
+    }
+
+    public boolean isUp() {
+        return !process.isDead();
+    }
+
+    /** The node of a machine that is up. */
+    public Node node() {
+        return requireNonNull(server).node();
+    }
+
+    /** Null if it is down, or has no such replica loaded. */
+    public @Nullable Inspection inspect(int shard) {
+        return isUp() ? node().inspect(shard) : null;
+    }
+
+    public boolean leads(int shard) {
+        Inspection replica = inspect(shard);
+        return replica != null && replica.leading();
+    }
+
+    public List<Route> routes() {
+        return requireNonNull(server).routes();
+    }
+
+    /** Does nothing if it is up or retired. */
+    public void start() {
+        if (isUp() || retired) {
+            return;
+        }
+        time.trace(() -> name() + " starts");
+        NodeProcess started = new NodeProcess(time, name());
+        process = started;
+        disk.mount(started);
+        long originMs = time.random().nextLong(-1L << 40, 1L << 40);
+        loops.clear();
+        for (int reactor = 0; reactor < member.cores(); reactor++) {
+            loops.add(new SimulatedLoop(started.newStrand(false), originMs));
+        }
+        logWriter = started.newStrand(true);
+        logWriter.delayTurns(logDelayUs);
+        Host host = new Host(
+                List.<Loop>copyOf(loops),
+                (_, address, packet) ->
+                        world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
+                disk,
+                logWriter,
+                () -> started.newStrand(true));
+        started.run(() -> {
+            LossConsent consent = new LossConsent(name());
+            server = new Server(
+                    config(consent),
+                    host,
+                    reactor -> List.of(world.gateway().endpoint(this, loops.get(reactor))),
+                    (reactor, _) -> world.receiver(loops.get(reactor)));
+            if (acceptDataLoss) {
+                consent.grant(server.node().view(), name());
+            }
+            server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
+            server.node().start();
+        });
+    }
+
+    private ServerConfig config(LossConsent consent) {
+        return new ServerConfig(
+                new NodeConfig(
+                        member, world.seeds(), consent, world.shape().logSegmentBytes(), ClusterSettings.NONE, build),
+                Client.ADMIN_KEY,
+                CardGateway.KEY,
+                new WebhookSecret(CardGateway.WEBHOOK_SECRET),
+                world.shape().keyTtlMs(),
+                new Seal(clusterSecret),
+                false);
+    }
+
+    /** For its next start. */
+    void setClusterSecret(String secret) {
+        clusterSecret = secret;
+    }
+
+    /** Ends the process. What it wrote stays in the page cache. */
+    public void kill() {
+        process.die();
+    }
+
+    public void cutPower() {
+        kill();
+        disk.losePower();
+    }
+
+    /** Switches it off for good, as after a drain. */
+    public void retire() {
+        retired = true;
+        kill();
+    }
+
+    public boolean isRetired() {
+        return retired;
+    }
+
+    public void replaceDisk(MemoryDisk other) {
+        kill();
+        disk = other;
+    }
+
+    public void wipe() {
+        replaceDisk(new MemoryDisk(time));
+    }
+
+    /** Returns what lets the process go on. */
+    public Runnable freeze() {
+        return process.freeze();
+    }
+
+    /** Stops some reactors while the other threads run. */
+    public Runnable stallReactors() {
+        return process.stall(false);
+    }
+
+    /** Makes some writers wait, as a slow or full disk does. */
+    public Runnable stallDisk() {
+        return process.stall(true);
+    }
+
+    /** From now on, as on a slow disk, each write of the log takes this much longer. */
+    public void delayLogWrites(long delayMs) {
+        logDelayUs = delayMs * 1000;
+        requireNonNull(logWriter).delayTurns(logDelayUs);
+    }
+
+    /** From now on, each message keeps the reactor that takes it busy for so many microseconds. */
+    public void chargeForMessages(ToLongFunction<Message> costUs) {
+        messageCostUs = costUs;
+    }
+
+    /** No timer fires, while its clocks run and it still serves requests. Returns what lets them fire. */
+    public Runnable holdTimers() {
+        List<Runnable> held = new ArrayList<>();
+        heldTimers = held;
+        return () -> {
+            heldTimers = null;
+            held.forEach(Runnable::run);
+        };
+    }
+
+    public boolean isDiskIdle() {
+        return process.isDiskIdle();
+    }
+
+    public void setWallErrorMs(long errorMs) {
+        wallErrorMs = errorMs;
+    }
+
+    /** From its next start it runs the newest build. */
+    public void upgrade() {
+        build = FeatureLevel.LATEST;
+    }
+
+    /** For its next starts. */
+    public void acceptDataLoss(boolean accepts) {
+        acceptDataLoss = accepts;
+    }
+
+    public void receive(Machine from, byte[] packet) {
+        if (isUp()) {
+            Node node = node();
+            time.any(loops).strand.enter(() -> node.receive(from.address(), packet));
+        }
+    }
+
+    void handle(Request request, Consumer<Response> respond) {
+        if (isUp()) {
+            int reactor = time.random().nextInt(loops.size());
+            Handler handler = requireNonNull(server).handler(reactor);
+            loops.get(reactor).execute(() -> handler.handle(request, respond));
+        } else {
+            respond.accept(Response.NO_ANSWER);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    private final class SimulatedLoop implements Loop {
+        private final NodeProcess.Strand strand;
+        private final long originMs;
+
+        SimulatedLoop(NodeProcess.Strand strand, long originMs) {
+            this.strand = strand;
+            this.originMs = originMs;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            strand.execute(task);
+        }
+
+        @Override
+        public long nowMs() {
+            return originMs + (strand.nowUs() + strand.nowUs() * driftPerMillion / 1_000_000) / 1000;
+        }
+
+        @Override
+        public long wallMs() {
+            return Timeline.EPOCH_MS + time.nowMs() + wallErrorMs;
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {
+            time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> {
+                if (heldTimers == null) {
+                    strand.fire(task);
+                } else {
+                    heldTimers.add(() -> strand.fire(task));
+                }
+            });
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return time.random();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package pay.tessaly.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Handler;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Everything that one run has. */
+public final class World {
+    private static final int SEEDS = 3;
+    private static final long FOUNDING_MS = 60_000;
+
+    private final Timeline time;
+    private final Shape shape;
+    private final Wires wires;
+    private final CardGateway gateway;
+    private final Client client;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byName = new HashMap<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
+    private final FeatureLevel build;
+    private boolean healed;
+
+    public World(Timeline time, Shape shape) {
+        this(time, shape, FeatureLevel.LATEST);
+    }
+
+    /** @param build the release that machines play until they are upgraded */
+    public World(Timeline time, Shape shape, FeatureLevel build) {
+        this.build = build;
+        this.time = time;
+        this.shape = shape;
+        wires = new Wires(time);
+        gateway = new CardGateway(this);
+        client = new Client(this);
+    }
+
+    /** Starts the first machines, runs {@code init}, and waits until all are ready. */
+    public void found() {
+        IntStream.range(0, shape.nodes()).forEach(_ -> addMachine());
+        machines.forEach(Machine::start);
+        String founding = "{\"nodes\": " + shape.nodes()
+                + (shape.checkoutShards() == 0 ? "" : ", \"checkout_shards\": " + shape.checkoutShards())
+                + (shape.ledgerShards() == 0 ? "" : ", \"ledger_shards\": " + shape.ledgerShards())
+                + '}';
+        time.passMs(50);
+        Reply reply = client.await("POST", "/v1/cluster/init", founding);
+        Violation.unless(reply.isSuccess(), "init failed: %s", reply);
+        Violation.unless(time.passUntil(this::isReady, FOUNDING_MS), "the new cluster isn't ready: %s", this);
+    }
+
+    /** A machine in the next zone. It joins when it is started. */
+    public Machine addMachine() {
+        return addMachine(shape.zones() == 0 ? "" : "zone" + machines.size() % shape.zones(), ShardKinds.ALL);
+    }
+
+    public Machine addMachine(String zone, List<String> roles) {
+        String name = "n" + machines.size();
+        Machine machine =
+                new Machine(this, new Member(name, address(name), zone, roles, shape.reactors(), Member.State.ACTIVE));
+        machines.add(machine);
+        byName.put(name, machine);
+        byAddress.put(machine.address(), machine);
+        return machine;
+    }
+
+    private static String address(String name) {
+        return name + ":7000";
+    }
+
+    /** As an operator would, it names machines that are still in service. */
+    List<String> seeds() {
+        return machines().stream().limit(SEEDS).map(Machine::address).toList();
+    }
+
+    /** Its old one then leads nowhere. The machine must be down. */
+    public void giveNewAddress(Machine machine) {
+        byAddress.remove(machine.address());
+        machine.setAddress("new-" + machine.address());
+        byAddress.put(machine.address(), machine);
+    }
+
+    /** Both machines must be down. */
+    public void swapAddresses(Machine one, Machine other) {
+        String address = one.address();
+        one.setAddress(other.address());
+        other.setAddress(address);
+        byAddress.put(one.address(), one);
+        byAddress.put(other.address(), other);
+    }
+
+    Optional<Machine> machineAt(String address) {
+        return Optional.ofNullable(byAddress.get(address));
+    }
+
+    public Machine machine(String name) {
+        return requireNonNull(byName.get(name));
+    }
+
+    /** All that aren't retired, up or not. */
+    public List<Machine> machines() {
+        return machines.stream().filter(machine -> !machine.isRetired()).toList();
+    }
+
+    public Machine anyMachine() {
+        Machine machine = time.any(machines);
+        return machine.isRetired() ? anyMachine() : machine;
+    }
+
+    public boolean isReady() {
+        return machines().stream()
+                .allMatch(machine -> machine.isUp()
+                        && machine.node().whyNotReady().isEmpty()
+                        && knowsEveryLeader(machine.node().view()));
+    }
+
+    private static boolean knowsEveryLeader(View view) {
+        return view.placement().shards().stream()
+                .allMatch(shard ->
+                        shard.id() == Shard.DIRECTORY_ID || view.liveLeader(shard.id()) != Shard.NO_REPLICA_ID);
+    }
+
+    /** The newest that a running node follows, if any does. */
+    public Optional<Placement> placement() {
+        return machines.stream()
+                .filter(machine -> machine.isUp() && machine.node().view().hasPlacement())
+                .map(machine -> machine.node().view().placement())
+                .max(Comparator.comparingLong(Placement::version));
+    }
+
+    /** An HTTP call. It is answered exactly once, if need be with {@link Response#NO_ANSWER}. */
+    void exchange(Handler server, Request request, long timeoutMs, Consumer<Response> then) {
+        ArrayDeque<Consumer<Response>> waiting = new ArrayDeque<>(List.of(then));
+        Consumer<Response> finish = response -> {
+            if (!waiting.isEmpty()) {
+                waiting.remove().accept(response);
+            }
+        };
+        time.afterMs(timeoutMs, () -> finish.accept(Response.NO_ANSWER));
+        time.afterUs(
+                wires.latencyUs(),
+                () -> server.handle(
+                        request, response -> time.afterUs(wires.latencyUs(), () -> finish.accept(response))));
+    }
+
+    /** Gets the requests to every webhook. */
+    public void receiveWebhooks(Handler handler) {
+        webhooks = handler;
+    }
+
+    Receiver receiver(Loop loop) {
+        return new Receiver() {
+            @Override
+            public void send(Request request, long timeoutMs, Consumer<Response> then) {
+                exchange(webhooks, request, timeoutMs, response -> loop.execute(() -> then.accept(response)));
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** Whether clients still start new work, and faults are still drawn. */
+    public boolean isFaulty() {
+        return !healed;
+    }
+
+    public void endFaultyTime() {
+        healed = true;
+    }
+
+    public Timeline time() {
+        return time;
+    }
+
+    FeatureLevel build() {
+        return build;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Wires wires() {
+        return wires;
+    }
+
+    public CardGateway gateway() {
+        return gateway;
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    /** The state of every replica. */
+    @Override
+    public String toString() {
+        return machines().stream()
+                .limit(10)
+                .map(machine -> "\n  " + machine + ": "
+                        + (machine.isUp() ? machine.node().view().replicas().values() : "down"))
+                .collect(Collectors.joining());
+    }
+}

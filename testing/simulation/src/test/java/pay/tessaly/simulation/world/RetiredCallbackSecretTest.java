@@ -1,0 +1,85 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+class RetiredCallbackSecretTest {
+    private static final String RETIRED = CardGateway.WEBHOOK_SECRET;
+    private static final String PRESENT = "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIzNDU2Nzg5MDE=";
+    private static final byte[] BODY = """
+            {"operation": {"id": "op_1", "type": "capture", "reference": "foreign", "status": "succeeded", "amount": 1, "currency": "USD"}}""".getBytes(UTF_8);
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
+
+    @BeforeEach
+    void found() {
+        world.found();
+    }
+
+    @Test
+    void staysRetiredUnderANewClusterSecret() {
+        rotate(0);
+        for (Machine machine : world.machines()) {
+            machine.kill();
+            machine.setClusterSecret("another");
+        }
+        world.machines().forEach(Machine::start);
+        assertThat(time.passUntil(world::isReady, 30_000)).isTrue();
+        assertThat(callBack("n0", RETIRED)).isEqualTo(401);
+
+        rotate(3600);
+        time.passMs(1000);
+        assertThat(callBack("n0", RETIRED)).isEqualTo(401);
+        assertThat(callBack("n0", PRESENT)).isEqualTo(204);
+    }
+
+    @Test
+    void staysRetiredWhenTheRotationIsRepeatedAfterItsOverlap() {
+        rotate(5);
+        assertThat(callBack("n0", RETIRED)).isEqualTo(204);
+        time.passMs(6000);
+        rotate(3600);
+        time.passMs(1000);
+        assertThat(callBack("n0", RETIRED)).isEqualTo(401);
+    }
+
+    @Test
+    void neverWorksAtANodeThatMissedTheRotation() {
+        world.machine("n2").kill();
+        rotate(0);
+        world.machine("n2").start();
+        List<Integer> statuses = new ArrayList<>();
+        while (statuses.size() < 1000 && !statuses.contains(401)) {
+            statuses.add(callBack("n2", RETIRED));
+        }
+        assertThat(statuses).containsOnly(503, 401);
+    }
+
+    private void rotate(int overlapS) {
+        String body = "{\"secret\": \"" + PRESENT + "\", \"overlap_s\": " + overlapS + '}';
+        assertThat(world.client()
+                        .await("PUT", "/v1/gateway/webhook-secret", body)
+                        .status())
+                .isEqualTo(200);
+    }
+
+    private int callBack(String node, String secret) {
+        String nowS = Long.toString((Timeline.EPOCH_MS + time.nowMs()) / 1000);
+        String signature = new WebhookSecret(secret).sign("w-1", nowS, BODY);
+        Headers headers = Headers.of("webhook-id", "w-1", "webhook-timestamp", nowS, "webhook-signature", signature);
+        List<Response> answers = new ArrayList<>();
+        world.machine(node).handle(new Request("POST", "/v1/gateway/events", headers, BODY), answers::add);
+        time.passUntil(() -> !answers.isEmpty(), 5000);
+        return answers.getFirst().status();
+    }
+}
