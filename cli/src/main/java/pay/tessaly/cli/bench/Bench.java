@@ -22,13 +22,14 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One workload on one fresh cluster. {@code keep} is where to leave its data and logs. */
-public record Bench(
+record Bench(
         Workload workload,
         double base,
         Shape shape,
         @Nullable CpuSet nodeCpus,
         @Nullable Path keep,
-        boolean tls) {
+        boolean tls,
+        Conditions conditions) {
     private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -63,7 +64,7 @@ public record Bench(
         }
     }
 
-    public Bench {
+    Bench {
         if (!(base > 0 && Double.isFinite(base))) {
             throw new CommandFailure("--base must be a positive number, not " + base);
         }
@@ -72,7 +73,8 @@ public record Bench(
     public Result run() throws IOException, InterruptedException {
         Secrets secrets = Secrets.fresh();
         try (RunFolder folder = RunFolder.create(keep)) {
-            LocalCluster cluster = new LocalCluster(spec(folder.path(), secrets), tls);
+            LocalCluster cluster =
+                    new LocalCluster(spec(folder.path(), secrets), tls, conditions.install(folder.path()));
             OnInterrupt.close(cluster, folder);
             UsageSampler usage = new UsageSampler(cluster);
             FaultPlayer faults = new FaultPlayer(workload, cluster, usage);
@@ -81,7 +83,13 @@ public record Bench(
                     usage;
                     faults) {
                 System.out.printf("Starting the simulated gateway and %d nodes in %s%n", shape.nodes(), folder.path());
+                if (conditions.topology().needsRelays()) {
+                    conditions.topology().delay(cluster.relays(), shape.nodes());
+                }
                 cluster.start();
+                if (conditions.topology().leadersNearClients()) {
+                    conditions.topology().gatherLeaders(cluster);
+                }
                 report = play(cluster, secrets, usage, faults);
             }
             return new Result(report, Costs.measure(usage, report, workload.durationS()), faults.events());
@@ -93,7 +101,7 @@ public record Bench(
         LoadRun load = new LoadRun(
                 workload,
                 base,
-                cluster.nodeUrls(),
+                conditions.clientUrls(cluster),
                 List.of(cluster.gatewayUrl()),
                 secrets.adminKey(),
                 secrets.gatewayKey());
@@ -102,6 +110,9 @@ public record Bench(
                 RunClock clock = new RunClock(firstArrivalNanos);
                 usage.start(clock);
                 faults.start(clock, fault -> load.noteFault(fault.atS(), fault.atS() + fault.forS()));
+                if (conditions.slow() != null) {
+                    faults.start(clock, conditions.slow());
+                }
             });
             // The audit may be clean although a process died, but such a run must never pass.
             cluster.crashes().forEach(report.findings()::gap);
@@ -118,7 +129,8 @@ public record Bench(
         Duration keyTtl =
                 Duration.ofSeconds((long) workload.gatewayKeyTtlS().orElse((double) USUAL_KEY_TTL.toSeconds()));
         // Relays cost time and CPU, so only a run that needs them gets them.
-        boolean relayed = workload.nodeFaults().stream().anyMatch(fault -> fault.kind() == NodeFault.Kind.ISOLATE);
+        boolean relayed = conditions.needsRelays()
+                || workload.nodeFaults().stream().anyMatch(fault -> fault.kind() == NodeFault.Kind.ISOLATE);
         return new LocalCluster.Spec(folder, shape, Ports.random(shape.nodes()), secrets, nodeCpus, keyTtl, relayed);
     }
 }

@@ -39,6 +39,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private CpuOptions cpus;
 
+    @Mixin
+    private ConditionOptions conditions;
+
     @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
     private @Nullable Long seed;
 
@@ -59,7 +62,14 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
-        Bench bench = new Bench(workload, base, shards.shape(nodes), cpus.pinTools(), keep, tls);
+        Bench bench = new Bench(
+                workload,
+                base,
+                shards.shape(nodes),
+                cpus.pinTools(),
+                keep,
+                tls,
+                new Conditions(conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS())));
         if (json != null) {
             prepare(json);
         }

@@ -19,7 +19,7 @@ import pay.tessaly.load.workload.NodeFault;
 import pay.tessaly.load.workload.NodeFault.Kind;
 import pay.tessaly.load.workload.Workload;
 
-/** Plays a workload's node faults, each on a thread of its own, so that they may overlap. */
+/** Plays a workload's node faults and a run's slow node, each on a thread of its own, so that they may overlap. */
 final class FaultPlayer implements AutoCloseable {
     private static final double OLD_DISK_AGE_SECONDS = 20;
 
@@ -27,7 +27,7 @@ final class FaultPlayer implements AutoCloseable {
     private final LocalCluster cluster;
     private final Victims victims;
     private final ExecutorService threads = Executors.newCachedThreadPool();
-    private final List<Future<NodeFault>> plays = new CopyOnWriteArrayList<>();
+    private final List<Future<?>> plays = new CopyOnWriteArrayList<>();
     private final List<Event> events = new CopyOnWriteArrayList<>();
 
     /** Something done to a node, and when it really happened. */
@@ -46,6 +46,17 @@ final class FaultPlayer implements AutoCloseable {
             SplittableRandom random = seeded.split();
             plays.add(threads.submit(() -> play(fault, random, clock, onBegun)));
         }
+    }
+
+    void start(RunClock clock, SlowNode slow) {
+        plays.add(threads.submit(() -> {
+            LocalNode node = cluster.nodes().get(slow.node());
+            clock.sleepUntil(slow.fromS());
+            note(clock, node, slow.slowdown().describe());
+            slow.slowdown().play(cluster, slow.node(), clock, slow.untilS());
+            note(clock, node, "is fast again");
+            return slow;
+        }));
     }
 
     List<Event> events() {

@@ -63,7 +63,7 @@ public final class Child {
         if (--kills == 0 && !stopped) {
             process = CompletableFuture.supplyAsync(this::fork, FORKING_THREAD).join();
             if (pauses > 0) {
-                signal("STOP");
+                signal(Signal.STOP);
             }
         }
     }
@@ -93,16 +93,21 @@ public final class Child {
 
     /** Freezes the process and waits until none of its threads runs. */
     public synchronized void pause() {
-        pauses++;
-        signal("STOP");
+        pauseSoon();
         while (process != null && !Proc.isFrozen(process.pid())) {
             LockSupport.parkNanos(FREEZE_POLL.toNanos());
         }
     }
 
+    /** Like {@link #pause}, without the wait. */
+    public synchronized void pauseSoon() {
+        pauses++;
+        signal(Signal.STOP);
+    }
+
     public synchronized void resume() {
         if (--pauses == 0) {
-            signal("CONT");
+            signal(Signal.CONT);
         }
     }
 
@@ -158,9 +163,9 @@ public final class Child {
         }
     }
 
-    private void signal(String signal) {
+    private void signal(Signal signal) {
         if (process != null && process.isAlive()) {
-            Tools.run("bash", "-c", "kill -" + signal + " " + process.pid());
+            signal.sendTo(process);
         }
     }
 

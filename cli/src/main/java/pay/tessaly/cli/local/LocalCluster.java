@@ -32,7 +32,7 @@ public final class LocalCluster implements Closeable {
 
     private final Spec spec;
     private final @Nullable Authority authority;
-    private final Map<String, String> nodeVariables;
+    private final IntFunction<Extras> extras;
     private final Child gateway;
     private final List<LocalNode> nodes;
     private final @Nullable Relays relays;
@@ -67,6 +67,9 @@ public final class LocalCluster implements Closeable {
         }
     }
 
+    /** More arguments and environment variables for one node. */
+    public record Extras(List<String> arguments, Map<String, String> variables) {}
+
     /** Starts no process yet. */
     public LocalCluster(Spec spec) throws IOException {
         this(spec, false);
@@ -79,7 +82,12 @@ public final class LocalCluster implements Closeable {
 
     /** @param nodeVariables more environment variables for each node */
     public LocalCluster(Spec spec, boolean tls, Map<String, String> nodeVariables) throws IOException {
-        this.nodeVariables = nodeVariables;
+        this(spec, tls, _ -> new Extras(List.of(), nodeVariables));
+    }
+
+    /** @param extras by the node's index */
+    public LocalCluster(Spec spec, boolean tls, IntFunction<Extras> extras) throws IOException {
+        this.extras = extras;
         this.spec = spec;
         Files.createDirectories(spec.folder());
         authority = tls ? new Authority(spec.folder().resolve("certs")) : null;
@@ -115,6 +123,10 @@ public final class LocalCluster implements Closeable {
         nodes.add(node);
         node.process().start();
         return node;
+    }
+
+    public Path folder() {
+        return spec.folder();
     }
 
     public List<LocalNode> nodes() {
@@ -184,7 +196,7 @@ public final class LocalCluster implements Closeable {
         String name = "n" + (index + 1);
         Path data = spec.folder().resolve(name);
         Ports ports = spec.ports();
-        List<String> arguments = List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "node",
                 "--name=" + name,
                 "--data=" + data,
@@ -193,9 +205,11 @@ public final class LocalCluster implements Closeable {
                 "--advertise=" + advertised(index),
                 "--join=" + commaList(SEED_NODES, this::advertised),
                 "--gateway=" + gatewayUrl(),
-                "--gateway-key-ttl=" + keyTtl());
+                "--gateway-key-ttl=" + keyTtl()));
+        Extras more = extras.apply(index);
+        arguments.addAll(more.arguments());
         Map<String, String> environment = new HashMap<>(spec.secrets().environment());
-        environment.putAll(nodeVariables);
+        environment.putAll(more.variables());
         String javaOptions = System.getenv("TPAY_NODE_JAVA_OPTS");
         if (javaOptions != null) {
             environment.put("TPAY_JAVA_OPTS", javaOptions.replace("{name}", name));

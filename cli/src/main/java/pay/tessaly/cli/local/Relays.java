@@ -1,19 +1,20 @@
 package pay.tessaly.cli.local;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * TCP relays that the nodes advertise in place of their own ports, so that a node can be cut off without privileges.
+ * TCP relays that the nodes advertise in place of their own ports, so that links can be cut or delayed without privileges.
  *
  * <p>A cut holds bytes back and closes nothing, as a dead switch does. A node's own calls pass through its peers'
  * relays, so each relay asks the kernel which process made the connection.
@@ -25,10 +26,13 @@ public final class Relays implements AutoCloseable {
     private final List<Supplier<Optional<Long>>> pids;
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final int[] isolations;
+    private final Duration[][] delays;
 
     Relays(Ports ports, List<Supplier<Optional<Long>>> pids) throws IOException {
         this.pids = pids;
         isolations = new int[ports.nodes()];
+        delays = new Duration[ports.nodes()][ports.nodes()];
+        Arrays.stream(delays).forEach(row -> Arrays.fill(row, Duration.ZERO));
         for (int node = 0; node < ports.nodes(); node++) {
             ServerSocket listener = new ServerSocket();
             listener.bind(new InetSocketAddress(Ports.HOST, ports.relay(node)), BACKLOG);
@@ -45,6 +49,11 @@ public final class Relays implements AutoCloseable {
     public synchronized void reconnect(int node) {
         isolations[node]--;
         notifyAll();
+    }
+
+    /** Adds to the delay of what one node sends to another. A negative one takes it back. */
+    public synchronized void addDelay(int source, int target, Duration delay) {
+        delays[source][target] = delays[source][target].plus(delay);
     }
 
     @Override
@@ -94,21 +103,50 @@ public final class Relays implements AutoCloseable {
     }
 
     private void pump(Socket from, Socket to, int source, int target) {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        try (InputStream input = from.getInputStream();
+        DelayLine line = new DelayLine();
+        Thread receiver = Thread.startVirtualThread(() -> receive(from, line, source, target));
+        try (from;
                 OutputStream output = to.getOutputStream()) {
             to.setTcpNoDelay(true);
             while (true) {
-                int length = input.read(buffer);
+                byte[] bytes = line.take();
                 awaitLink(source, target);
-                if (length < 0) {
+                if (bytes.length == 0) {
                     return;
                 }
-                output.write(buffer, 0, length);
+                output.write(bytes);
             }
         } catch (IOException | InterruptedException broken) {
             // Both sockets are closed now, which ends the other direction too.
+        } finally {
+            receiver.interrupt();
         }
+    }
+
+    /** An empty chunk marks the end, so that a close arrives as late as bytes do. */
+    private void receive(Socket from, DelayLine line, int source, int target) {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try {
+            int length;
+            do {
+                length = read(from, buffer);
+                line.put(Arrays.copyOf(buffer, length), delay(source, target));
+            } while (length > 0);
+        } catch (InterruptedException broken) {
+            // Nobody is left to take the bytes.
+        }
+    }
+
+    private static int read(Socket from, byte[] buffer) {
+        try {
+            return Math.max(0, from.getInputStream().read(buffer));
+        } catch (IOException reset) {
+            return 0;
+        }
+    }
+
+    private synchronized Duration delay(int source, int target) {
+        return delays[source][target];
     }
 
     /** Nodes that are cut off together can't reach each other either. */

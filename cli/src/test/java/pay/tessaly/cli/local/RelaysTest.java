@@ -8,8 +8,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +40,33 @@ class RelaysTest {
                 }
                 assertThat(read(callee, PATIENCE_MILLIS)).isEqualTo(1);
                 assertThat(read(caller, PATIENCE_MILLIS)).isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
+    void delaysOneDirectionAndKeepsItsOrderWhenTheDelayEnds() throws IOException, InterruptedException {
+        Ports ports = Ports.random(3);
+        Optional<Long> self = Optional.of(ProcessHandle.current().pid());
+        Duration delay = Duration.ofSeconds(2);
+        try (Relays relays = new Relays(ports, List.of(() -> self, Optional::empty, Optional::empty));
+                ServerSocket listener = new ServerSocket(ports.listen(1), 1, InetAddress.getByName(Ports.HOST));
+                Socket caller = new Socket(Ports.HOST, ports.relay(1))) {
+            listener.setSoTimeout(PATIENCE_MILLIS);
+            try (Socket callee = listener.accept()) {
+                relays.addDelay(0, 1, delay);
+                long startNanos = System.nanoTime();
+                caller.getOutputStream().write(1);
+                callee.getOutputStream().write(2);
+                assertThat(read(caller, PATIENCE_MILLIS)).isEqualTo(2);
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(delay);
+
+                Thread.sleep(delay.dividedBy(2));
+                relays.addDelay(0, 1, delay.negated());
+                caller.getOutputStream().write(3);
+                assertThat(read(callee, PATIENCE_MILLIS)).isEqualTo(1);
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(delay);
+                assertThat(read(callee, PATIENCE_MILLIS)).isEqualTo(3);
             }
         }
     }
