@@ -21,6 +21,9 @@ public interface LeaderRole {
     /** Called once the state has every write that was acknowledged before the query was sent. */
     void read(Decoder query, Consumer<Answer> reply);
 
+    /** For metrics: a batch waited so long to be proposed, and then took so long to commit. */
+    default void committed(long waitedMs, long tookMs) {}
+
     /** Called about ten times a second. */
     void tick();
 

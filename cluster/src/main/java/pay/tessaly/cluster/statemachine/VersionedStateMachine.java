@@ -89,6 +89,11 @@ public final class VersionedStateMachine implements StateMachine {
         }
 
         @Override
+        public void committed(long waitedMs, long tookMs) {
+            leaderRole.committed(waitedMs, tookMs);
+        }
+
+        @Override
         public void tick() {
             followCluster();
             leaderRole.tick();

@@ -94,6 +94,11 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
         }
 
         @Override
+        public void committed(long waitedMs, long tookMs) {
+            main.committed(waitedMs, tookMs);
+        }
+
+        @Override
         public void tick() {
             main.tick();
             duties.forEach(StateMachineExtension.Duty::tick);

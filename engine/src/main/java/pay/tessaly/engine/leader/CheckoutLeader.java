@@ -10,6 +10,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -32,6 +33,7 @@ public final class CheckoutLeader extends SagaLeader {
     private final Inspector inspector;
     private final SpareHolds spareHolds;
     private final CheckoutExpiry expiry;
+    private final StepSampler steps;
     private final Runnable stopMeasuring;
 
     /** The ids of new checkouts whose submits have yet to commit. */
@@ -45,6 +47,8 @@ public final class CheckoutLeader extends SagaLeader {
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
+        steps = new StepSampler(
+                context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.scheduler().meters().watch(this::measure);
     }
 
@@ -120,6 +124,7 @@ public final class CheckoutLeader extends SagaLeader {
         Answer refusal = paused != null ? paused : admission.checkout(order);
         if (refusal == null && starting.add(id)) {
             CheckoutCommand.Submit.markProvedNew(logged);
+            steps.admitted(id);
         }
         return refusal;
     }
@@ -140,6 +145,7 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (saga instanceof Checkout checkout) {
             expiry.changed(checkout);
+            steps.changed(checkout);
             if (checkout.isFinal()) {
                 inspector.finished(checkout);
             }

@@ -89,7 +89,8 @@ final class OutboxRelay {
         sentUpTo[ledgerShard] = end;
         Shard ledger =
                 context.reactor().view().placement().shards(ShardKinds.LEDGER).get(ledgerShard);
-        context.reactor().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end));
+        long sentMs = context.reactor().loop().nowMs();
+        context.reactor().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end, sentMs));
     }
 
     private boolean mayPush(int ledgerShard) {
@@ -107,9 +108,10 @@ final class OutboxRelay {
                 new Outage(sinceMs, loop.nowMs() + Backoff.pauseMs(loop.nowMs() - sinceMs, loop.random()));
     }
 
-    private void onAnswer(Answer answer, int ledgerShard, long end) {
+    private void onAnswer(Answer answer, int ledgerShard, long end, long sentMs) {
         inFlight[ledgerShard]--;
         if (!ended && answer instanceof Answer.Ok ok && Reply.valueOf(ok.body()).number() >= end) {
+            context.scheduler().meters().steps().posted(context.reactor().loop().nowMs() - sentMs);
             outages[ledgerShard] = null;
             postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
             dropPosted(ledgerShard);

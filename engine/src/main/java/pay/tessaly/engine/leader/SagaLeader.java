@@ -12,6 +12,7 @@ import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.metrics.StepMeters;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.Intake;
@@ -36,6 +37,7 @@ public abstract class SagaLeader implements LeaderRole {
     final CallDispatcher dispatcher;
     final @Nullable Recovery recovery;
     private final Watches watches;
+    private final StepMeters.Commits commits;
     private boolean ended;
 
     SagaLeader(ShardContext context, Leader leader, SagaStateMachine sagas) {
@@ -50,6 +52,7 @@ public abstract class SagaLeader implements LeaderRole {
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
         admission =
                 new ShardAdmission(reactor.loop(), leader, context.scheduler().capacity(), this::capReached);
+        commits = context.scheduler().meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas);
         dispatcher = new CallDispatcher(
                 context.scheduler(),
@@ -163,6 +166,11 @@ public abstract class SagaLeader implements LeaderRole {
                 recovery.finished(saga.key());
             }
         }
+    }
+
+    @Override
+    public void committed(long waitedMs, long tookMs) {
+        commits.add(waitedMs, tookMs);
     }
 
     @Override

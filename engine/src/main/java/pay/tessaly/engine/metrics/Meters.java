@@ -55,6 +55,7 @@ public final class Meters {
     private final long[] checkouts = new long[Checkout.Reason.values().length];
     private final long[] calls = new long[CallResult.values().length];
     private final Times callTimes = new Times();
+    private final StepMeters steps = new StepMeters();
     private final Set<Consumer<Readings>> gauges = new LinkedHashSet<>();
 
     public Meters(Loop loop) {
@@ -65,6 +66,10 @@ public final class Meters {
 
     public EventLog log() {
         return log;
+    }
+
+    public StepMeters steps() {
+        return steps;
     }
 
     public RouteMeter route(String method, String path) {
@@ -124,6 +129,7 @@ public final class Meters {
             readings.add(Metric.GATEWAY_CALLS, calls[result.ordinal()], Json.name(result));
         }
         readings.add(Metric.GATEWAY_CALL_DURATION, List.of(), callTimes.cells);
+        steps.addTo(readings);
         gauges.forEach(gauge -> gauge.accept(readings));
     }
 }

@@ -36,7 +36,14 @@ public enum Metric {
     PENDING_OPERATION_AGE(Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind"),
     AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result"),
     PARKED_HOLDS(
-            Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads.");
+            Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads."),
+    CHECKOUT_STEP_DURATION(Type.TIMES, "Time of each step of one automatic checkout in 16, with its commit.", "step"),
+    COMMIT_WAIT_DURATION(Type.TIMES, "Time from a batch's first command until the batch was proposed.", "kind"),
+    COMMIT_DURATION(Type.TIMES, "Time from a batch's proposal until it was committed.", "kind"),
+    LEDGER_POST_DURATION(Type.TIMES, "Time from sending a batch of entries until the ledger acknowledged it."),
+    HEAP_USED_BYTES(Type.GAUGE, "The heap in use, garbage included."),
+    HEAP_RETAINED_BYTES(Type.GAUGE, "The heap in use after each of its parts was last collected."),
+    HEAP_MAX_BYTES(Type.GAUGE, "The heap's limit. A node that needs more exits.");
 
     static final List<Metric> ALL = List.of(values());
 
