@@ -89,6 +89,7 @@ class EventsIT {
         assertThat(delivered.stream().map(Delivered::body).distinct())
                 .containsExactlyInAnyOrderElementsOf(feed.stream()
                         .filter(line -> !line.contains("refund.succeeded"))
+                        .map(line -> line.replaceFirst(",\"payment_method\":\"[^\"]*\"", ""))
                         .toList());
         Mac mac = Mac.getInstance("HmacSHA256");
         mac.init(new SecretKeySpec(Base64.getDecoder().decode(secret.substring("whsec_".length())), "HmacSHA256"));

@@ -130,7 +130,7 @@ class FailingNodeIT {
 
     @Test
     @Order(2)
-    void aFullDiskRefusesEarlyAndRecovers() throws Exception {
+    void aNodeWithAFullDiskStepsAsideAndRecovers() throws Exception {
         LocalNode node = cluster.node(3);
         String data = node.data().toString();
         assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data), "may mount a small file system");
@@ -141,12 +141,23 @@ class FailingNodeIT {
 
             Tools.run("mount", "-o", "remount,size=32m", data);
             AtomicInteger ids = new AtomicInteger();
-            SmallCluster.await("new work is refused", () -> {
-                AdminClient.Answer answer = cluster.checkOut(1, "early" + ids.incrementAndGet(), "");
-                return answer.status() == 429 && answer.detail().contains("disk is nearly full");
+            SmallCluster.await("n3 is unready, and leads nothing", () -> {
+                String id = "early" + ids.incrementAndGet();
+                AdminClient.Answer answer = cluster.checkOut(1, id, "");
+                if (answer.status() == 429) {
+                    assertThat(answer.detail()).contains("disk is nearly full");
+                    assertThat(cluster.api(1).get("/v1/checkouts/" + id).status())
+                            .isEqualTo(404);
+                }
+                return cluster.api(3).get("/readyz").detail().contains("disk")
+                        && cluster.replicas(3).stream()
+                                .noneMatch(replica -> replica.path("leading").asBoolean());
             });
-            String refused = "early" + ids.get();
-            assertThat(cluster.api(1).get("/v1/checkouts/" + refused).status()).isEqualTo(404);
+            for (int i = 0; i < 20; i++) {
+                assertThat(cluster.checkOut(1, "beside" + i, "").status() == 202)
+                        .as("accepted beside the full disk")
+                        .isTrue();
+            }
 
             assertThat(succeeds("dd", "if=/dev/zero", "of=" + data + "/filler", "bs=4k"))
                     .as("fits")
@@ -158,7 +169,7 @@ class FailingNodeIT {
             cluster.complete(1, "on-the-other-two");
 
             Tools.run("mount", "-o", "remount,size=1g", data);
-            cluster.complete(3, refused);
+            cluster.complete(3, "with-room-again");
             awaitLeadingAgain();
             assertThat(cluster.processes.crashes()).isEmpty();
         } finally {

@@ -73,17 +73,19 @@ class PaymentCommandsIT {
     @Test
     void aStuckCallIsListedAndOnlyATrueWordSettlesIt() throws Exception {
         try (Tpay slow = Tpay.start(
-                folder, BUY.formatted("slow", "tok_slow_capture", "s-9:500").split(" "))) {
+                folder, BUY.formatted("stuck", "tok_slow_capture", "s-9:500").split(" "))) {
             SmallCluster.await(
                     "the capture is pending",
-                    () -> tpay(0, "stuck list --for 0").contains("gateway_pending"));
-            String capture = tpay(0, "stuck list --for 0").replaceAll("(?s).*\\s(\\S+:c:slow:s-9:1).*", "$1");
+                    () -> tpay(0, "stuck list --for 0")
+                            .lines()
+                            .anyMatch(line -> line.contains("gateway_pending") && line.contains(":c:stuck:s-9:1")));
+            String capture = tpay(0, "stuck list --for 0").replaceAll("(?s).*\\s(\\S+:c:stuck:s-9:1).*", "$1");
 
             assertThat(tpay(1, "stuck settle " + capture + " --failed")).contains("only it can decide");
             assertThat(tpay(1, "stuck settle " + capture + " --succeeded op_typo"))
                     .contains("unknown at the gateway");
             tpay(1, BUY.formatted("refused", "tok_decline", "s-9:500"));
-            String hold = capture.replace(":c:slow:s-9:", ":a:refused::");
+            String hold = capture.replace(":c:stuck:s-9:", ":a:refused::");
             assertThat(tpay(0, "stuck settle " + hold + " --failed")).containsPattern("status: +declined");
             slow.process().destroyForcibly();
         }

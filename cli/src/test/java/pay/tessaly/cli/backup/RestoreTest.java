@@ -24,7 +24,7 @@ class RestoreTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        Path stored = Path.of("../simulation/src/test/resources/backups/0.2.2.zip");
+        Path stored = Path.of("../testing/simulation/src/test/resources/backups/0.2.2.zip");
         try (var zip = new ZipInputStream(Files.newInputStream(stored))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path file = folder.resolve(entry.getName());

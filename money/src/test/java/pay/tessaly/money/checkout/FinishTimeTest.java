@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
@@ -13,7 +12,6 @@ import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Command;
-import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Outcome;
 
@@ -23,7 +21,7 @@ class FinishTimeTest {
     private final Orchestrator shard = new Orchestrator(desk, 1);
 
     private void apply(Encodable command) {
-        shard.apply(new Decoder(command.toBytes()), desk.nowMs, Effects.NONE);
+        desk.applyTo(shard, command);
     }
 
     private Command success() {

@@ -26,6 +26,7 @@ import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
 /** A ledger on an archive in memory, with a clock that the test sets. */
@@ -93,8 +94,12 @@ public final class Desk implements Archive {
 
     public Reply apply(Encodable command) {
         Encodable whole = command instanceof FinanceCommand finance ? new LedgerCommand.OfFinance(finance) : command;
+        return applyTo(ledger(), whole);
+    }
+
+    public Reply applyTo(SagaStateMachine shard, Encodable command) {
         Effects effects = new Effects();
-        Reply reply = ledger().apply(new Decoder(whole.toBytes()), nowMs, effects);
+        Reply reply = shard.apply(new Decoder(command.toBytes()), nowMs, effects);
         effects.drain(effect -> {
             if (effect instanceof Effect.CallOpened(GatewayCall call)) {
                 calls.add(call);
