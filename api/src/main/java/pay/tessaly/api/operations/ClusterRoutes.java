@@ -13,6 +13,7 @@ import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.health.HealthReport;
+import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -41,6 +42,8 @@ public final class ClusterRoutes {
         return List.of(
                 new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
                 new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
+                LeaderZoneRoutes.SET,
+                LeaderZoneRoutes.CLEAR,
                 new Route(
                         "POST",
                         "/v1/cluster/nodes/{name}/start-without",
@@ -142,6 +145,7 @@ public final class ClusterRoutes {
         int[] leaders = status.leaders();
         json.writeStringProperty("cluster", placement.clusterName())
                 .writeNumberProperty("version", placement.version());
+        Json.optional(json, "leader_zone", LeaderZone.of(placement));
         Json.objects(
                 json,
                 "nodes",

@@ -30,6 +30,16 @@ calls:
     summary: The nodes, and where each shard is
     description: It answers while the directory is down too.
     answers: {200: Cluster}
+  PUT /v1/cluster/leader-zone:
+    operationId: setLeaderZone
+    summary: Keep the leaders in one zone
+    description: A shard is led from another zone only while it has no healthy replica in this one.
+    body: LeaderZoneRequest
+    answers: {200: LeaderZone}
+  DELETE /v1/cluster/leader-zone:
+    operationId: clearLeaderZone
+    summary: Spread the leaders over all zones again
+    answers: {200: LeaderZone}
   PUT /v1/cluster/nodes/{name}/drain:
     operationId: drainNode
     summary: Start moving every replica off a node
@@ -196,6 +206,7 @@ schemas:
       from_directory: {type: boolean, description: 'False while the directory is down. The nodes were then asked themselves, and the placement is the last that this one knows.'}
       cluster: {type: string}
       version: {$ref: Version}
+      leader_zone: {type: string}
       nodes: {type: array, items: {$ref: Member}}
       shards: {type: array, items: {$ref: Shard}}
   MemberState: {type: string, enum: [active, draining, removed]}
@@ -243,6 +254,15 @@ schemas:
       name: {$ref: Id}
       shards: {type: array, items: {type: integer}, description: Those of the node that had no leader.}
       warning: {type: string}
+  LeaderZoneRequest:
+    type: object
+    required: [zone]
+    properties:
+      zone: {type: string}
+  LeaderZone:
+    type: object
+    properties:
+      zone: {type: string, description: Absent if leaders are spread over all zones.}
   NodeChange:
     type: object
     required: [name, state]

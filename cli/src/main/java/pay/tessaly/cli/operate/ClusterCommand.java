@@ -3,6 +3,7 @@ package pay.tessaly.cli.operate;
 import java.time.Duration;
 import java.util.List;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.client.Paths;
 import picocli.CommandLine.Command;
@@ -10,7 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "cluster", description = "Look at a cluster, take a node out of it, or go on without a dead one.")
+@Command(
+        name = "cluster",
+        description = "Look at a cluster, place its leaders, take a node out of it, or go on without a dead one.")
 public final class ClusterCommand extends RemoteCommand {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration FAILOVER = Duration.ofSeconds(2);
@@ -73,6 +76,24 @@ public final class ClusterCommand extends RemoteCommand {
         output.say(
                 report().json(),
                 "Every shard of " + node + " has a leader. Start " + node + " again when you can, or remove it.");
+        return 0;
+    }
+
+    @Command(
+            name = "leader-zone",
+            description = "Keep the leaders in the clients' zone, for as long as its nodes are well.")
+    int leaderZone(
+            @Parameters(paramLabel = "ZONE", arity = "0..1", defaultValue = "", description = "A node's --zone.")
+                    String zone,
+            @Option(names = "--clear", description = "Spread them over all zones again.") boolean clear)
+            throws InterruptedException {
+        if (zone.isEmpty() != clear) {
+            throw new CommandFailure("give either a zone or --clear");
+        }
+        String path = "/v1/cluster/leader-zone";
+        output.say(
+                clear ? remote().call("DELETE", path) : remote().put(path, Remote.fields("zone", zone)),
+                clear ? "Leaders will spread over all zones." : "Leaders will move to " + zone + ".");
         return 0;
     }
 

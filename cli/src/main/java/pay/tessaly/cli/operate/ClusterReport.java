@@ -66,6 +66,10 @@ public record ClusterReport(JsonNode json) {
                     leaders.getOrDefault(name, 0L).toString()));
         });
         rows.print(out);
+        if (json().has("leader_zone")) {
+            out.println(
+                    "Leaders are kept in the zone " + json().path("leader_zone").asString() + ".");
+        }
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))

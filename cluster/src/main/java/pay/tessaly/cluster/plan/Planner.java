@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -30,6 +31,7 @@ public final class Planner {
     private final Placement placement;
     private final Health health;
     private final Moves moves;
+    private final String leaderZone;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Hosts> hostsByKind = new TreeMap<>();
     private final Tally arriving = new Tally();
@@ -40,6 +42,7 @@ public final class Planner {
         this.placement = placement;
         this.health = health;
         moves = new Moves(health);
+        leaderZone = LeaderZone.of(placement);
     }
 
     public static List<Shard> plan(Placement placement, Health health) {
@@ -60,9 +63,24 @@ public final class Planner {
         for (String kind : placement.kinds()) {
             List<Shard> ofKind =
                     shards.stream().filter(shard -> shard.kind().equals(kind)).toList();
-            Leaders.balance(ofKind, this::place, this::mayLead).forEach(shard -> shards.set(shard.id(), shard));
+            Leaders.balance(ofKind, this::place, (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node))
+                    .forEach(shard -> shards.set(shard.id(), shard));
         }
         return shards;
+    }
+
+    /** A node outside the leaders' zone leads a shard only while none of its replicas inside can. */
+    private boolean yieldsToZone(Shard shard, Member node) {
+        if (leaderZone.isEmpty() || node.zone().equals(leaderZone)) {
+            return false;
+        }
+        Shard.Move move = shard.move();
+        return shard.succession().stream()
+                .filter(replicaId -> move == null || move.replicaId() != replicaId)
+                .map(replicaId -> member(shard.node(replicaId)))
+                .anyMatch(other -> other.zone().equals(leaderZone)
+                        && health.of(other.name()).isAlive()
+                        && mayLead(shard, other));
     }
 
     /** An impaired node can hand a shard only to its preferred leader, so that must then be one that is there. */

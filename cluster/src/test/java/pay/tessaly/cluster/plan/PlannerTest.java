@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 
 class PlannerTest {
@@ -144,6 +145,41 @@ class PlannerTest {
         model.presence.put("n0", Health.Presence.DEAD);
         model.settle();
         assertThat(model.replicas("a")).containsEntry("n3", 12L);
+    }
+
+    @Test
+    void leadersKeepToTheirZoneWhileItCanLead() {
+        Model model = new Model(nodes(0, 6, 3), 12, 12);
+        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4").containsEntry("n1", 6L);
+        assertThat(model.leaders("b")).containsOnlyKeys("n1", "n4");
+
+        model.impaired.addAll(List.of("n1", "n4"));
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n0", "n2", "n3", "n5");
+
+        model.impaired.clear();
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4");
+
+        model.placement = model.placement.configured(LeaderZone.SETTING, "");
+        model.settle();
+        assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
+        assertThat(model.switches).isZero();
+    }
+
+    @Test
+    void aNodeInTheLeadersZoneCanBeDrainedAndItsZoneLost() {
+        Model model = new Model(nodes(0, 6, 3), 12, 12);
+        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.put(Model.node(1, "z1", 4, "a", "b").with(Member.State.DRAINING));
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n4");
+
+        model.presence.put("n4", Health.Presence.DEAD);
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n0", "n2", "n3", "n5");
     }
 
     @Test
