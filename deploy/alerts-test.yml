@@ -22,6 +22,7 @@ tests:
       - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
       - {series: 'tpay_open_breaks', values: '0+0x200'}
+      - {series: 'tpay_storage_damage_total{part="log"}', values: '1+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '0+0x200'}
@@ -55,6 +56,7 @@ tests:
       - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
       - {series: 'tpay_open_breaks', values: '3+0x200'}
+      - {series: 'tpay_storage_damage_total{part="log"}', values: '0+0x80 1+0x120'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '1+0x200'}
@@ -65,4 +67,17 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 20
+          - value: 21
+  - name: a counter whose first sample is above zero raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'tpay_http_requests_total{status="500",instance="n1"}', values: '_x10 3+0x100'}
+      - {series: 'tpay_storage_damage_total{part="log",instance="n1"}', values: '_x10 1+0x100'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="RequestsFailing"}', value: 1}
+          - {labels: '{alertname="StorageDamaged"}', value: 1}
+      - expr: ALERTS
+        eval_time: 80m

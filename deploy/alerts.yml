@@ -47,8 +47,9 @@ groups:
           summary: 'Over 1% of requests are refused: {{ $labels.cause }}'
           runbook: docs/runbook.md#requestsrefused
 
+      # A status has no series until its first answer, and rate() misses that rise.
       - alert: RequestsFailing
-        expr: 'sum by (instance) (rate(tpay_http_requests_total{status="500"}[5m])) > 0'
+        expr: 'count by (instance) (rate(tpay_http_requests_total{status="500"}[5m]) > 0 or (tpay_http_requests_total{status="500"} > 0 unless tpay_http_requests_total{status="500"} offset 5m))'
         for: 1m
         labels:
           severity: ticket
@@ -153,6 +154,15 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} is nearly full, or will be in six hours'
           runbook: docs/runbook.md#diskfilling
+
+      # Most damage is found as a node starts, before its first scrape, so increase() would miss it.
+      - alert: StorageDamaged
+        expr: 'tpay_storage_damage_total > 0 unless tpay_storage_damage_total == tpay_storage_damage_total offset 1h'
+        labels:
+          severity: ticket
+        annotations:
+          summary: '{{ $labels.instance }} has found damage in its {{ $labels.part }}'
+          runbook: docs/runbook.md#storagedamaged
 
       - alert: IntakePaused
         expr: 'max by (kind) (tpay_intake_paused) > 0'

@@ -1,25 +1,40 @@
 #!/usr/bin/env bash
 # Shows that the simulation finds bugs. Each is planted in a temporary copy of one source file.
 # Usage: [SEEDS=20000] scripts/plant-bugs.sh [NAME...]
+#        scripts/plant-bugs.sh --check   only checks that the text that each bug replaces is still there
 set -euo pipefail
-source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/simulation.sh"
+cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.."
+only_check=
+if [[ ${1:-} == --check ]]; then
+  only_check=1
+  shift
+else
+  source scripts/simulation.sh
+fi
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* "
 missed=0
+
+stale() {
+  echo "$1" >&2
+  missed=1
+}
 
 # plant NAME SUITE FILE OLD NEW [OLD NEW...]
 plant() {
   local name=$1 suite=$2 file source first
   [[ $wanted == "  " || $wanted == *" $name "* ]] || return 0
   file=$(find ./*/src/main -path "*/$3.java")
+  [[ -f $file ]] || { stale "$name: expected one file $3.java, but found: ${file:-none}" && return; }
   source=$(<"$file")
   shift 3
   while (($#)); do
-    [[ $source == *"$1"* ]] || fail "$name: $file no longer has the text: $1"
+    [[ $source == *"$1"* ]] || { stale "$name: $file no longer has the text: $1" && return; }
     source=${source//"$1"/"$2"}
     shift 2
   done
+  [[ -z $only_check ]] || return 0
   mkdir "$scratch/$name"
   echo "$source" >"$scratch/$name/${file##*/}"
   "$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$classpath" -d "$scratch/$name" "$scratch/$name/${file##*/}"

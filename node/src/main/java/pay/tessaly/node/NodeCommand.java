@@ -113,6 +113,7 @@ public final class NodeCommand implements Callable<Integer> {
                         url -> loops.stream()
                                 .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
                                 .toList()));
+        server.meters().reactors().getFirst().watch(new HeapMeters()::addTo);
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node());

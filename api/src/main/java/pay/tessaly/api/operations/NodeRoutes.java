@@ -8,16 +8,15 @@ import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
-import pay.tessaly.engine.metrics.HeapMeters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StorageMeters;
 
 /** What one node says of itself. */
-public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage, HeapMeters heap) {
+public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     public NodeRoutes(Node node, NodeMeters meters) {
-        this(node, meters, new StorageMeters(meters.disk(), node.damage()), new HeapMeters());
+        this(node, meters, new StorageMeters(meters.disk(), node.damage()));
     }
 
     public List<Route> routes() {
@@ -38,8 +37,7 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage, He
                         "/metrics",
                         Route.Access.READ,
                         exchange -> measure(
-                                exchange,
-                                readings -> exchange.respond(Exposition.of(heap.addTo(storage.addTo(readings)))))));
+                                exchange, readings -> exchange.respond(Exposition.of(storage.addTo(readings))))));
     }
 
     private void ready(Exchange exchange) {
