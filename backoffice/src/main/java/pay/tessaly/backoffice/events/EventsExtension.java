@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -13,8 +14,10 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -151,10 +154,22 @@ public final class EventsExtension implements StateMachineExtension {
 
         @Override
         public Reply answer(Decoder query) {
-            return switch (EventQuery.read(query)) {
+            return answer(EventQuery.read(query), true);
+        }
+
+        @Override
+        public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
+            EventQuery asked = EventQuery.read(query);
+            barrier.await(reply, caughtUp -> reply.accept(Answer.ok(answer(asked, caughtUp)::writeReply)));
+        }
+
+        private Reply answer(EventQuery query, boolean caughtUp) {
+            return switch (query) {
                 case EventQuery.From(long position, int limit) -> {
                     EventPage page = EventPage.scan(extension.archive, position, limit);
-                    yield page == null ? Verdict.BAD_CURSOR : Reply.of(page);
+                    yield page == null
+                            ? Verdict.BAD_CURSOR
+                            : Reply.of(new EventPage(page.events(), page.next(), page.more() || !caughtUp));
                 }
                 case EventQuery.End() -> Reply.of(out -> out.number(extension.archive.end()));
                 case EventQuery.Deliveries() ->

@@ -87,7 +87,8 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
         @Override
         public void read(Decoder query, Consumer<Answer> reply) {
             if (isForExtension(query)) {
-                reply.accept(Answer.ok(pick(duties, query).answer(query)::writeReply));
+                pick(duties, query)
+                        .read(query, main instanceof ReadBarrier barrier ? barrier : ReadBarrier.NONE, reply);
             } else {
                 main.read(query, reply);
             }

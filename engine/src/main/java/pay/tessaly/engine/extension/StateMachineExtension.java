@@ -1,9 +1,11 @@
 package pay.tessaly.engine.extension;
 
+import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.saga.Reply;
 
@@ -21,6 +23,11 @@ public interface StateMachineExtension extends Encodable {
     /** What an extension does while its replica leads. */
     interface Duty {
         Reply answer(Decoder query);
+
+        /** @param barrier for a query that must see every outcome that a client has seen */
+        default void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
+            reply.accept(Answer.ok(answer(query)::writeReply));
+        }
 
         /** Called about ten times a second. */
         void tick();

@@ -2,15 +2,18 @@ package pay.tessaly.engine.leader;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
+import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -22,13 +25,14 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
 /** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
-public final class CheckoutLeader extends SagaLeader {
+public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     /** These two bound the shard's memory. */
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
 
     private final Orchestrator orchestrator;
+    private final EarlyCompletions completions;
     private final OutboxRelay relay;
     private final Inspector inspector;
     private final SpareHolds spareHolds;
@@ -44,7 +48,8 @@ public final class CheckoutLeader extends SagaLeader {
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
-        relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier);
+        completions = new EarlyCompletions(context.reactor().loop(), orchestrator, watches::finishedEarly);
+        relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
         steps = new StepSampler(
@@ -105,6 +110,9 @@ public final class CheckoutLeader extends SagaLeader {
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
     private @Nullable Answer screenSignal(String id, CheckoutCommand.Action action) {
+        if (action == CheckoutCommand.Action.CAPTURE && completions.isUnconfirmed(id)) {
+            return EarlyCompletions.UNCONFIRMED;
+        }
         if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCaptureRequest())) {
             return null;
         }
@@ -118,7 +126,7 @@ public final class CheckoutLeader extends SagaLeader {
     /** The leader searches for the id, so that the other replicas needn't. */
     private @Nullable Answer screenSubmit(String id, Order order, Encoder logged) {
         if (orchestrator.find(id) != null) {
-            return null;
+            return completions.isUnconfirmed(id) ? EarlyCompletions.UNCONFIRMED : null;
         }
         Answer paused = refusalIfPaused(id);
         Answer refusal = paused != null ? paused : admission.checkout(order);
@@ -127,6 +135,38 @@ public final class CheckoutLeader extends SagaLeader {
             steps.admitted(id);
         }
         return refusal;
+    }
+
+    @Override
+    void read(Query query, Consumer<Answer> reply) {
+        if (query instanceof Query.Inspect || isAboutUnconfirmed(query)) {
+            completions.await(reply, _ -> {
+                if (isAboutUnconfirmed(query)) {
+                    reply.accept(EarlyCompletions.UNCONFIRMED);
+                } else {
+                    super.read(query, reply);
+                }
+            });
+        } else {
+            super.read(query, reply);
+        }
+    }
+
+    private boolean isAboutUnconfirmed(Query query) {
+        return query instanceof Query.Find find
+                ? completions.isUnconfirmed(find.key())
+                : query instanceof Query.Inspect(InspectionQuery.One one) && completions.isUnconfirmed(one.id());
+    }
+
+    @Override
+    public void await(Consumer<Answer> reply, Read read) {
+        completions.await(reply, read);
+    }
+
+    @Override
+    @Nullable
+    Saga findEarly(String key) {
+        return completions.find(key);
     }
 
     @Override
@@ -148,6 +188,7 @@ public final class CheckoutLeader extends SagaLeader {
             steps.changed(checkout);
             if (checkout.isFinal()) {
                 inspector.finished(checkout);
+                completions.committed(checkout);
             }
         }
     }
@@ -168,6 +209,7 @@ public final class CheckoutLeader extends SagaLeader {
         spareHolds.tick();
         relay.dropPosted();
         relay.pushSoon();
+        completions.release();
         expiry.tick();
     }
 
@@ -179,6 +221,7 @@ public final class CheckoutLeader extends SagaLeader {
     public void end() {
         super.end();
         relay.end();
+        completions.end();
         stopMeasuring.run();
     }
 }

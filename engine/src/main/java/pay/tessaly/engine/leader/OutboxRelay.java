@@ -28,6 +28,7 @@ final class OutboxRelay {
     private final Leader leader;
     private final Outbox outbox;
     private final BackupBarrier barrier;
+    private final EarlyCompletions completions;
     private final int[] inFlight;
     private final long[] sentUpTo;
 
@@ -37,13 +38,18 @@ final class OutboxRelay {
     /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
     private final long[] droppedUpTo;
 
+    /** The entries that were owed when this term began. */
+    private final long[] inheritedUpTo;
+
     /** For each ledger shard whose last batch failed. Until one gets through, it is sent one at a time, after a pause. */
     private final @Nullable Outage[] outages;
 
     private boolean pushDue;
     private boolean ended;
 
-    OutboxRelay(ShardContext context, Leader leader, Outbox outbox, BackupBarrier barrier) {
+    OutboxRelay(
+            ShardContext context, Leader leader, Outbox outbox, BackupBarrier barrier, EarlyCompletions completions) {
+        this.completions = completions;
         this.context = context;
         this.leader = leader;
         this.outbox = outbox;
@@ -55,6 +61,8 @@ final class OutboxRelay {
                 .mapToLong(outbox::acknowledged)
                 .toArray();
         droppedUpTo = postedUpTo.clone();
+        inheritedUpTo =
+                IntStream.range(0, inFlight.length).mapToLong(outbox::last).toArray();
     }
 
     /** Waits until the whole of the current commit is applied. */
@@ -133,9 +141,24 @@ final class OutboxRelay {
 
     private void dropPosted(int ledgerShard) {
         if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !barrier.isHolding()) {
-            droppedUpTo[ledgerShard] = postedUpTo[ledgerShard];
-            leader.propose(new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]));
+            long after = droppedUpTo[ledgerShard];
+            var posted = new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard], completedAtMs(ledgerShard));
+            droppedUpTo[ledgerShard] = posted.upTo();
+            leader.propose(posted);
+            if (completions.isEnabled()) {
+                completions.proposed(posted, after);
+            }
         }
+    }
+
+    /** The time that an earlier leader showed is lost with it, and no checkout may finish after it was seen final. */
+    private long completedAtMs(int ledgerShard) {
+        if (!completions.isEnabled()) {
+            return CheckoutCommand.Posted.AT_COMMIT;
+        }
+        return droppedUpTo[ledgerShard] < inheritedUpTo[ledgerShard]
+                ? CheckoutCommand.Posted.AT_DECISION
+                : context.reactor().loop().wallMs();
     }
 
     void end() {

@@ -36,7 +36,7 @@ public abstract class SagaLeader implements LeaderRole {
     final ShardAdmission admission;
     final CallDispatcher dispatcher;
     final @Nullable Recovery recovery;
-    private final Watches watches;
+    final Watches watches;
     private final StepMeters.Commits commits;
     private boolean ended;
 
@@ -53,7 +53,7 @@ public abstract class SagaLeader implements LeaderRole {
         admission =
                 new ShardAdmission(reactor.loop(), leader, context.scheduler().capacity(), this::capReached);
         commits = context.scheduler().meters().steps().commits(context.shard().kind());
-        watches = new Watches(reactor.loop(), sagas);
+        watches = new Watches(reactor.loop(), sagas, this::findEarly);
         dispatcher = new CallDispatcher(
                 context.scheduler(),
                 reactor.loop(),
@@ -84,6 +84,12 @@ public abstract class SagaLeader implements LeaderRole {
     /** Answers the queries that only this kind of shard knows. */
     abstract Reply answer(Query query);
 
+    /** The saga as it is shown ahead of a commit, or null. */
+    @Nullable
+    Saga findEarly(String key) {
+        return null;
+    }
+
     /** A backup may have stopped holding this shard. */
     void afterCut() {}
 
@@ -113,7 +119,10 @@ public abstract class SagaLeader implements LeaderRole {
 
     @Override
     public void read(Decoder in, Consumer<Answer> reply) {
-        Query query = Query.read(in);
+        read(Query.read(in), reply);
+    }
+
+    void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
             watches.answer(find, reply);
         } else if (query instanceof Query.Cut cut) {

@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -26,19 +28,23 @@ final class Watches {
     private final Loop loop;
     private final Map<String, List<Watch>> byKey = new LinkedHashMap<>();
     private final SagaStateMachine sagas;
+    private final Function<String, @Nullable Saga> early;
     private int count;
 
-    Watches(Loop loop, SagaStateMachine sagas) {
+    /** @param early gives a saga that is shown ahead of its committed state, or null */
+    Watches(Loop loop, SagaStateMachine sagas, Function<String, @Nullable Saga> early) {
+        this.early = early;
         this.sagas = sagas;
         this.loop = loop;
     }
 
     void answer(Query.Find query, Consumer<Answer> reply) {
         if (query.until() == Query.Until.NOW) {
-            reply.accept(Answer.ok(sagas.show(query.key())::writeReply));
+            Saga ahead = early.apply(query.key());
+            reply.accept(Answer.ok((ahead != null ? ahead : sagas.show(query.key()))::writeReply));
             return;
         }
-        Saga saga = sagas.find(query.key());
+        Saga saga = find(query.key());
         if (saga == null || query.until().holdsFor(saga)) {
             reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
         } else if (count >= MAX_WATCHES) {
@@ -47,6 +53,19 @@ final class Watches {
             count++;
             byKey.computeIfAbsent(query.key(), _ -> new ArrayList<>(1))
                     .add(new Watch(query.key(), query.until(), loop.nowMs() + query.holdMs(), reply));
+        }
+    }
+
+    private @Nullable Saga find(String key) {
+        Saga ahead = early.apply(key);
+        return ahead != null ? ahead : sagas.find(key);
+    }
+
+    /** The saga is shown as final from now on. */
+    void finishedEarly(String key) {
+        List<Watch> watches = byKey.remove(key);
+        if (watches != null) {
+            release(watches, _ -> true);
         }
     }
 
@@ -69,7 +88,7 @@ final class Watches {
             if (due.test(watch)) {
                 each.remove();
                 count--;
-                watch.reply.accept(Answer.ok(requireNonNull(sagas.find(watch.key))::writeReply));
+                watch.reply.accept(Answer.ok(requireNonNull(find(watch.key))::writeReply));
             }
         }
         return watches.isEmpty();

@@ -150,6 +150,22 @@ public final class Checkout implements Saga {
         return true;
     }
 
+    /** How many of its entries the ledger has yet to acknowledge. */
+    public int unposted() {
+        return unposted;
+    }
+
+    /** What it will be when its last sale is acknowledged. Nothing else changes a checkout that waits for that. */
+    public Checkout asCompleted(long atMs) {
+        Checkout completed = new Checkout(id, order, steps, createdAtMs);
+        completed.phase = Phase.COMPLETED;
+        completed.version = version + 1;
+        completed.captureAsked = captureAsked;
+        completed.deadlineMs = deadlineMs;
+        completed.changedAtMs = Math.max(changedAtMs, atMs);
+        return completed;
+    }
+
     /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */
     void clawedBack(boolean captureFailed, Context context) {
         if (phase.isUndecided() || phase == Phase.UNDOING) {

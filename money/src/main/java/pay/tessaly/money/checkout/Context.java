@@ -6,6 +6,10 @@ import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
 record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks) {
+    Context at(long otherMs) {
+        return new Context(otherMs, outbox, effects, clawbacks);
+    }
+
     void post(Entry entry, @Nullable Checkout waiting) {
         outbox.add(entry, waiting);
         effects.queued();

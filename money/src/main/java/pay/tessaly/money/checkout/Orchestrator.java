@@ -15,6 +15,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -51,8 +52,10 @@ public final class Orchestrator implements SagaStateMachine {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
-            case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
-                outbox.acknowledge(ledgerShard, upTo, owed -> posted(owed, context));
+            case CheckoutCommand.Posted(int ledgerShard, long upTo, long completedAtMs) -> {
+                Context forSales =
+                        completedAtMs == CheckoutCommand.Posted.AT_COMMIT ? context : context.at(completedAtMs);
+                outbox.acknowledge(ledgerShard, upTo, owed -> posted(owed, isSale(owed) ? forSales : context));
                 yield Verdict.OK;
             }
             case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
@@ -143,6 +146,22 @@ public final class Orchestrator implements SagaStateMachine {
                 refunds.changed(refund, context.effects());
             }
         }
+    }
+
+    private static boolean isSale(Outbox.Owed owed) {
+        return owed.entry().kind() == EntryKind.SALE;
+    }
+
+    /** Gives the checkout of each sale in a range of the outbox, as {@link Outbox#forEach} takes it. */
+    public void forEachSale(int ledgerShard, long after, long upTo, Consumer<Checkout> action) {
+        outbox.forEach(ledgerShard, after, upTo, owed -> {
+            if (isSale(owed)) {
+                action.accept(
+                        owed.waiting() != null
+                                ? owed.waiting()
+                                : requireNonNull(checkouts.findOpen(owed.entry().checkout())));
+            }
+        });
     }
 
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {

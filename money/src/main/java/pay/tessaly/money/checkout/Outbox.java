@@ -50,6 +50,18 @@ public final class Outbox implements Encodable {
         }
     }
 
+    /** Visits a ledger shard's entries after number {@code after}, up to and including {@code upTo}. */
+    void forEach(int ledgerShard, long after, long upTo, Consumer<Owed> action) {
+        Backlog queue = queues.get(ledgerShard);
+        Iterator<Owed> each = queue.entries.iterator();
+        for (long number = queue.acknowledged + 1; number <= upTo; number++) {
+            Owed owed = each.next();
+            if (number > after) {
+                action.accept(owed);
+            }
+        }
+    }
+
     /** The next entries for a ledger shard, after those that are posted or sent already. There may be none. */
     public LedgerCommand.Post next(int source, int ledgerShard, long postedUpTo, long sentUpTo, int maxEntries) {
         Backlog queue = queues.get(ledgerShard);
@@ -72,6 +84,11 @@ public final class Outbox implements Encodable {
 
     public long acknowledged(int ledgerShard) {
         return queues.get(ledgerShard).acknowledged;
+    }
+
+    /** The number of a ledger shard's latest entry. */
+    public long last(int ledgerShard) {
+        return acknowledged(ledgerShard) + queues.get(ledgerShard).entries.size();
     }
 
     public int ledgerShards() {

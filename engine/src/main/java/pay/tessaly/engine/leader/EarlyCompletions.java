@@ -1,0 +1,147 @@
+package pay.tessaly.engine.leader;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.extension.ReadBarrier;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+
+/**
+ * Shows a checkout as completed once the ledger has its sales, a commit before its own shard knows. Both the decision
+ * and the postings are durable by then, so only the acknowledgement can be lost, and any leader can get that again.
+ * No later answer contradicts an early one:
+ *
+ * <ol>
+ *   <li>The acknowledgement is proposed first, so a command that follows the answer is applied after it.
+ *   <li>A backup's hold stops the proposal, and with it the answer.
+ *   <li>An earlier leader may have shown any checkout that this one <em>inherits</em> while it waits for the ledger.
+ *       Nothing is said of it until its sales are posted again. Merely asking the ledger wouldn't do, since the earlier
+ *       leader's batch may land just after.
+ *   <li>Lists and the event feed read committed state, and so first wait for all of these to commit.
+ * </ol>
+ */
+final class EarlyCompletions implements ReadBarrier {
+    static final Answer UNCONFIRMED =
+            Answer.unavailable("this checkout's shard has a new leader, which is waiting for the ledger");
+
+    /** From the term's start. A ledger shard that lost its leader at the same moment has a new one by then. */
+    private static final long INHERITED_WAIT_MS = 2000;
+
+    /** A checkout with sales whose acknowledgement is proposed. */
+    private static final class Progress {
+        final Checkout checkout;
+        int salesLeft;
+        long completedAtMs;
+
+        Progress(Checkout checkout) {
+            this.checkout = checkout;
+            salesLeft = checkout.unposted();
+        }
+    }
+
+    private record Waiter(Consumer<Answer> reply, Read read, long commits, boolean caughtUp) {}
+
+    private final Loop loop;
+    private final Orchestrator orchestrator;
+    private final Consumer<String> onCompleted;
+    private final Map<String, Progress> byId = new HashMap<>();
+    private final Set<String> inherited = new HashSet<>();
+    private final long inheritedUntilMs;
+    private final List<Waiter> awaitingLedger = new ArrayList<>();
+    private final ArrayDeque<Waiter> awaitingCommit = new ArrayDeque<>();
+
+    /** Counts of early completions, which commit in the order of their proposals. */
+    private long proposed;
+
+    private long committed;
+
+    /** @param onCompleted is given the id of each checkout that can now be shown */
+    EarlyCompletions(Loop loop, Orchestrator orchestrator, Consumer<String> onCompleted) {
+        this.loop = loop;
+        this.orchestrator = orchestrator;
+        this.onCompleted = onCompleted;
+        inheritedUntilMs = loop.nowMs() + INHERITED_WAIT_MS;
+        if (isEnabled()) {
+            orchestrator.postingCheckouts().forEach(checkout -> inherited.add(checkout.key()));
+        }
+    }
+
+    /** A leader of release 0.2 wouldn't wait for what it inherits. */
+    boolean isEnabled() {
+        return orchestrator.level().atLeast(FeatureLevel.V0_3);
+    }
+
+    /** Takes an acknowledgement that has just been proposed, for the entries after number {@code after}. */
+    void proposed(CheckoutCommand.Posted posted, long after) {
+        orchestrator.forEachSale(posted.ledgerShard(), after, posted.upTo(), checkout -> {
+            Progress progress = byId.computeIfAbsent(checkout.key(), _ -> new Progress(checkout));
+            if (--progress.salesLeft == 0) {
+                progress.completedAtMs = posted.completedAtMs();
+                proposed++;
+                inherited.remove(checkout.key());
+                onCompleted.accept(checkout.key());
+            }
+        });
+        release();
+    }
+
+    /** The checkout as it will be once the acknowledgement commits, or null if it isn't completed early. */
+    @Nullable
+    Checkout find(String id) {
+        Progress progress = byId.get(id);
+        return progress == null || progress.salesLeft > 0
+                ? null
+                : progress.checkout.asCompleted(progress.completedAtMs);
+    }
+
+    /** Whether an earlier leader may have shown it as completed, which this one can't yet. */
+    boolean isUnconfirmed(String id) {
+        return inherited.contains(id);
+    }
+
+    void committed(Checkout completed) {
+        Progress progress = byId.remove(completed.key());
+        if (progress != null && progress.salesLeft == 0) {
+            committed++;
+            release();
+        }
+    }
+
+    @Override
+    public void await(Consumer<Answer> reply, Read read) {
+        awaitingLedger.add(new Waiter(reply, read, 0, false));
+        release();
+    }
+
+    /** Runs the reads that have nothing left to wait for. */
+    void release() {
+        if (!awaitingLedger.isEmpty() && (inherited.isEmpty() || loop.nowMs() >= inheritedUntilMs)) {
+            awaitingLedger.forEach(
+                    each -> awaitingCommit.add(new Waiter(each.reply, each.read, proposed, inherited.isEmpty())));
+            awaitingLedger.clear();
+        }
+        while (!awaitingCommit.isEmpty() && awaitingCommit.getFirst().commits <= committed) {
+            Waiter waiter = awaitingCommit.remove();
+            waiter.read.run(waiter.caughtUp);
+        }
+    }
+
+    void end() {
+        awaitingCommit.addAll(awaitingLedger);
+        awaitingCommit.forEach(each -> each.reply.accept(new Answer.NotLeader(Shard.NO_REPLICA_ID)));
+        awaitingCommit.clear();
+        awaitingLedger.clear();
+    }
+}
