@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,17 +28,37 @@ class BenchIT {
     }
 
     @Test
+    void distanceAndASlowDiskShowInTheFigures() throws Exception {
+        JsonNode report = bench("smoke", "--rtt=30", "--slow-disk=60", "--slow-at=2", "--gateway-http1");
+
+        assertThat(report.at("/periods/0/saved_p50_ms").asDouble(0)).isGreaterThan(30);
+        assertThat(report.path("periods").findValuesAsString("name")).contains("slow node, start");
+        assertThat(report.path("steps").findValuesAsString("name"))
+                .contains("admission", "authorization", "capture", "outbox", "post to the ledger");
+        assertThat(report.path("steps").valueStream())
+                .filteredOn(step -> step.path("name").asString().equals("fsync"))
+                .singleElement()
+                .satisfies(fsync -> assertThat(fsync.path("count").asDouble(0)
+                                * fsync.path("mean_ms").asDouble(0))
+                        .as("ms of the window's 10 s spent in syncs")
+                        .isGreaterThan(5000));
+    }
+
+    @Test
     void auditIsCleanAfterAKillAPauseAndAWipedDisk() throws Exception {
         JsonNode report = bench("faults-short");
 
         assertThat(report.path("node_events").findValuesAsString("action"))
                 .containsExactly(
                         "is killed", "is back", "is frozen", "is back", "is killed and loses its disk", "is back");
+        assertThat(report.path("periods").findValuesAsString("name")).contains("fault and rejoin");
     }
 
-    private JsonNode bench(String workload) throws IOException, InterruptedException {
-        try (Tpay bench = Tpay.start(
-                folder, "bench", Tpay.workload(workload), "--base=100", "--json=report.json", "--keep=cluster")) {
+    private JsonNode bench(String workload, String... options) throws IOException, InterruptedException {
+        Stream<String> usual =
+                Stream.of("bench", Tpay.workload(workload), "--base=100", "--json=report.json", "--keep=cluster");
+        try (Tpay bench =
+                Tpay.start(folder, Stream.concat(usual, Stream.of(options)).toArray(String[]::new))) {
             bench.expectExit(0);
         }
         JsonNode report = JsonMapper.shared().readTree(folder.resolve("report.json"));

@@ -62,12 +62,28 @@ public final class HttpServer implements AutoCloseable {
         return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.standard(group, bodyBytesMax));
     }
 
+    /** In plain text, and without HTTP/2. */
+    public static HttpServer startHttp1(
+            EventLoopGroup group, InetSocketAddress address, Function<EventLoop, Handler> handlerForLoop) {
+        return bind(group, address, null, handlerForLoop, ServerLimits.standard(group, _ -> BODY_BYTES_MAX), false);
+    }
+
     static HttpServer startWithLimits(
             EventLoopGroup group,
             InetSocketAddress address,
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop,
             ServerLimits limits) {
+        return bind(group, address, tls, handlerForLoop, limits, true);
+    }
+
+    private static HttpServer bind(
+            EventLoopGroup group,
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            Function<EventLoop, Handler> handlerForLoop,
+            ServerLimits limits,
+            boolean http2) {
         List<EventLoop> members = new ArrayList<>();
         for (EventExecutor executor : group) {
             members.add((EventLoop) executor);
@@ -86,7 +102,7 @@ public final class HttpServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Objects.requireNonNull(loops.get(channel.eventLoop())).accept(channel, tls);
+                        Objects.requireNonNull(loops.get(channel.eventLoop())).accept(channel, tls, http2);
                     }
                 })
                 .bind(address)

@@ -10,8 +10,10 @@ import java.util.List;
 /** Tells HTTP/2 from HTTP/1.1 by its preface, which a client also sends after choosing it with ALPN. */
 final class ProtocolDetector extends ByteToMessageDecoder {
     private final ServerConnection connection;
+    private final boolean http2;
 
-    ProtocolDetector(ServerConnection connection) {
+    ProtocolDetector(ServerConnection connection, boolean http2) {
+        this.http2 = http2;
         this.connection = connection;
     }
 
@@ -19,7 +21,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
         byte[] preface = FrameWriter.CLIENT_PREFACE;
         for (int i = 0; i < Math.min(preface.length, input.readableBytes()); i++) {
-            if (input.getByte(input.readerIndex() + i) != preface[i]) {
+            if (!http2 || input.getByte(input.readerIndex() + i) != preface[i]) {
                 var decoder = new Http1RequestDecoder();
                 var session = new Http1ServerSession(connection, context.channel(), decoder);
                 connection.speak(session);

@@ -39,7 +39,7 @@ final class ServerLoop {
         this.sweeper = loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
     }
 
-    void accept(Channel channel, @Nullable SslContext tls) {
+    void accept(Channel channel, @Nullable SslContext tls, boolean http2) {
         if (connections.size() >= connectionsMax) {
             connections.stream()
                     .filter(connection -> !connection.owesAnswer())
@@ -56,7 +56,7 @@ final class ServerLoop {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new ProtocolDetector(connection));
+        channel.pipeline().addLast(new ProtocolDetector(connection, http2));
     }
 
     void dispatch(Request request, Responder respond) {

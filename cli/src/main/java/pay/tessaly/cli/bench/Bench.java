@@ -14,6 +14,7 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.LoadRun;
+import pay.tessaly.load.report.Period;
 import pay.tessaly.load.report.Report;
 import pay.tessaly.load.workload.NodeFault;
 import pay.tessaly.load.workload.Workload;
@@ -39,11 +40,13 @@ record Bench(
     public static final class Result {
         private final Report report;
         private final Costs costs;
+        private final PathCosts path;
         private final List<FaultPlayer.Event> events;
 
-        private Result(Report report, Costs costs, List<FaultPlayer.Event> events) {
+        private Result(Report report, Costs costs, PathCosts path, List<FaultPlayer.Event> events) {
             this.report = report;
             this.costs = costs;
+            this.path = path;
             this.events = events;
         }
 
@@ -54,12 +57,14 @@ record Bench(
         /** The last line is the verdict. */
         public void print() {
             costs.print(System.out);
+            path.print(System.out);
             report.print(System.out);
         }
 
         public ObjectNode toJson() {
             ObjectNode json = report.toJson();
             json.setAll(JSON.<ObjectNode>valueToTree(costs));
+            json.setAll(JSON.<ObjectNode>valueToTree(path));
             return json.set("node_events", JSON.valueToTree(events));
         }
     }
@@ -73,14 +78,19 @@ record Bench(
     public Result run() throws IOException, InterruptedException {
         Secrets secrets = Secrets.fresh();
         try (RunFolder folder = RunFolder.create(keep)) {
-            LocalCluster cluster =
-                    new LocalCluster(spec(folder.path(), secrets), tls, conditions.install(folder.path()));
+            LocalCluster cluster = new LocalCluster(
+                    spec(folder.path(), secrets),
+                    tls,
+                    conditions.install(folder.path()),
+                    conditions.gatewayArguments());
             OnInterrupt.close(cluster, folder);
             UsageSampler usage = new UsageSampler(cluster);
             FaultPlayer faults = new FaultPlayer(workload, cluster, usage);
+            PathSampler path = new PathSampler(cluster);
             Report report;
             try (cluster;
                     usage;
+                    path;
                     faults) {
                 System.out.printf("Starting the simulated gateway and %d nodes in %s%n", shape.nodes(), folder.path());
                 if (conditions.topology().needsRelays()) {
@@ -90,13 +100,22 @@ record Bench(
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }
-                report = play(cluster, secrets, usage, faults);
+                path.warmUp();
+                report = play(cluster, secrets, usage, path, faults);
             }
-            return new Result(report, Costs.measure(usage, report, workload.durationS()), faults.events());
+            return new Result(
+                    report,
+                    Costs.measure(usage, report, workload.durationS()),
+                    PathCosts.measure(
+                            path.growth(),
+                            path.segmentsPerS(),
+                            report,
+                            conditions.topology().roundTrip()),
+                    faults.events());
         }
     }
 
-    private Report play(LocalCluster cluster, Secrets secrets, UsageSampler usage, FaultPlayer faults)
+    private Report play(LocalCluster cluster, Secrets secrets, UsageSampler usage, PathSampler path, FaultPlayer faults)
             throws InterruptedException {
         LoadRun load = new LoadRun(
                 workload,
@@ -109,9 +128,12 @@ record Bench(
             Report report = load.run(firstArrivalNanos -> {
                 RunClock clock = new RunClock(firstArrivalNanos);
                 usage.start(clock);
+                path.start(clock, workload.headline());
                 faults.start(clock, fault -> load.noteFault(fault.atS(), fault.atS() + fault.forS()));
-                if (conditions.slow() != null) {
-                    faults.start(clock, conditions.slow());
+                SlowNode slow = conditions.slow();
+                if (slow != null) {
+                    Period.aroundSlowNode(slow.fromS(), slow.untilS()).forEach(load::notePeriod);
+                    faults.start(clock, slow);
                 }
             });
             // The audit may be clean although a process died, but such a run must never pass.

@@ -58,8 +58,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Use TLS on every connection: clients, nodes and the gateway.")
     private boolean tls;
 
+    @Option(names = "--gateway-http1", description = "The gateway speaks only HTTP/1.1. Not with --tls.")
+    private boolean gatewayHttp1;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (tls && gatewayHttp1) {
+            throw new CommandFailure("--gateway-http1 can't be used with --tls");
+        }
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
         Bench bench = new Bench(
@@ -69,7 +75,8 @@ public final class BenchCommand implements Callable<Integer> {
                 cpus.pinTools(),
                 keep,
                 tls,
-                new Conditions(conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS())));
+                new Conditions(
+                        conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS()), gatewayHttp1));
         if (json != null) {
             prepare(json);
         }

@@ -137,7 +137,7 @@ public final class Child {
         return process != null && process.isAlive() && pauses == 0;
     }
 
-    synchronized Optional<Long> pid() {
+    public synchronized Optional<Long> pid() {
         return Optional.ofNullable(process).map(Process::pid);
     }
 

@@ -82,11 +82,12 @@ public final class LocalCluster implements Closeable {
 
     /** @param nodeVariables more environment variables for each node */
     public LocalCluster(Spec spec, boolean tls, Map<String, String> nodeVariables) throws IOException {
-        this(spec, tls, _ -> new Extras(List.of(), nodeVariables));
+        this(spec, tls, _ -> new Extras(List.of(), nodeVariables), List.of());
     }
 
     /** @param extras by the node's index */
-    public LocalCluster(Spec spec, boolean tls, IntFunction<Extras> extras) throws IOException {
+    public LocalCluster(Spec spec, boolean tls, IntFunction<Extras> extras, List<String> forGateway)
+            throws IOException {
         this.extras = extras;
         this.spec = spec;
         Files.createDirectories(spec.folder());
@@ -96,7 +97,7 @@ public final class LocalCluster implements Closeable {
         }
         nodes = new CopyOnWriteArrayList<>(
                 IntStream.range(0, spec.shape().nodes()).mapToObj(this::node).toList());
-        gateway = child("gateway", gatewayArguments(), spec.secrets().environment(), null);
+        gateway = child("gateway", gatewayArguments(forGateway), spec.secrets().environment(), null);
         relays = spec.relayed()
                 ? new Relays(
                         spec.ports(),
@@ -180,12 +181,13 @@ public final class LocalCluster implements Closeable {
         return Stream.concat(Stream.of(gateway), nodes.stream().map(LocalNode::process));
     }
 
-    private List<String> gatewayArguments() {
+    private List<String> gatewayArguments(List<String> more) {
         List<String> arguments = new ArrayList<>(List.of(
                 "gateway",
                 "--listen=" + Ports.address(spec.ports().gateway()),
                 "--key-ttl=" + keyTtl(),
                 "--callback=" + commaList(nodes.size(), node -> url(spec.ports().http(node)))));
+        arguments.addAll(more);
         if (spec.lasting()) {
             arguments.add("--state=" + spec.folder().resolve("gateway.state"));
         }

@@ -28,6 +28,15 @@ public final class Proc {
         return process.info().totalCpuDuration().map(cpu -> cpu.toNanos()).orElse(0L);
     }
 
+    /** By all processes of this network namespace. */
+    public static long segmentsSent() {
+        List<List<String>> table = lines(Path.of("/proc/net/snmp")).stream()
+                .filter(line -> line.startsWith("Tcp:"))
+                .map(line -> List.of(line.split(" ", -1)))
+                .toList();
+        return Long.parseLong(table.getLast().get(table.getFirst().indexOf("OutSegs")));
+    }
+
     static Optional<String> status(long pid, String field) {
         return field(Path.of("/proc/" + pid + "/status"), field);
     }

@@ -56,6 +56,9 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Keep its operations here from an orderly stop to the next start.")
     private @Nullable Path state;
 
+    @Option(names = "--http1", description = "Speak only HTTP/1.1. Not with --tls.")
+    private boolean http1;
+
     @Override
     public Integer call() throws InterruptedException {
         InetSocketAddress address;
@@ -64,11 +67,15 @@ public final class GatewayCommand implements Callable<Integer> {
             if (threads < 1) {
                 throw new IllegalArgumentException("--threads must be at least 1");
             }
+            if (http1 && tls != null) {
+                throw new IllegalArgumentException("--http1 can't be used with --tls");
+            }
             address = address();
             var schedule = new Schedule(List.of(Preset.named(weather).weather()), 1, null, keyTtlS(), seed, callbacks);
             server = new GatewayServer(
                     address,
                     tls == null ? null : new Identity(tls).forHttp(),
+                    http1,
                     threads,
                     secret("TPAY_GATEWAY_KEY"),
                     secret("TPAY_WEBHOOK_SECRET"),

@@ -1,16 +1,19 @@
 package pay.tessaly.gatewaysimulator;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Schedule;
 import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.Handler;
 import pay.tessaly.http.HttpServer;
 
 /** The simulated gateway on a port. */
@@ -24,12 +27,13 @@ public final class GatewayServer implements AutoCloseable {
     private final HttpServer server;
 
     public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
-        this(address, null, threads, key, webhookSecret, schedule, null);
+        this(address, null, false, threads, key, webhookSecret, schedule, null);
     }
 
     GatewayServer(
             InetSocketAddress address,
             @Nullable SslContext tls,
+            boolean http1,
             int threads,
             String key,
             String webhookSecret,
@@ -44,8 +48,11 @@ public final class GatewayServer implements AutoCloseable {
                 : withSalt.apply(new SecureRandom().nextLong());
         gateway.schedule(schedule, clock.nowUs());
         loops = EventLoops.create("gateway", threads);
+        Function<EventLoop, Handler> handlers = loop -> gateway.handler(new LoopSurroundings(loop, clock));
         try {
-            server = HttpServer.start(loops, address, tls, loop -> gateway.handler(new LoopSurroundings(loop, clock)));
+            server = http1
+                    ? HttpServer.startHttp1(loops, address, handlers)
+                    : HttpServer.start(loops, address, tls, handlers);
         } catch (UncheckedIOException e) {
             stopLoops();
             throw e;

@@ -20,6 +20,7 @@ import pay.tessaly.load.history.RunClock;
 import pay.tessaly.load.plan.Part;
 import pay.tessaly.load.plan.Plan;
 import pay.tessaly.load.report.GatewayCounts;
+import pay.tessaly.load.report.Period;
 import pay.tessaly.load.report.Report;
 import pay.tessaly.load.report.Scoring;
 import pay.tessaly.load.traffic.Nodes;
@@ -67,6 +68,7 @@ public final class LoadRun {
     private final String gatewayKey;
     private final Options options;
     private final List<Scoring.Fault> faults = new CopyOnWriteArrayList<>();
+    private final List<Period> periods = new CopyOnWriteArrayList<>();
 
     public LoadRun(
             Workload workload,
@@ -98,6 +100,11 @@ public final class LoadRun {
     /** Says that one of the workload's node faults was played. Unless all were, the run is partial. Any thread may call it. */
     public void noteFault(double fromS, double toS) {
         faults.add(new Scoring.Fault(fromS, toS));
+    }
+
+    /** Asks for the figures of one more stretch of the run. */
+    public void notePeriod(Period period) {
+        periods.add(period);
     }
 
     /** @throws LoadFailure if the run can't start, or a gateway's record can't be read */
@@ -145,7 +152,7 @@ public final class LoadRun {
                 new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE),
                 clock.skewUs());
         noteWhatWasNotPlayed(history.findings());
-        return new Scoring(history, measured, outcomes, counts, List.copyOf(faults))
+        return new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))
                 .report((clock.nowUs() - auditStartUs) / 1e6);
     }
 

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import pay.tessaly.load.audit.GatewayTrail.Mark;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.Latencies;
@@ -69,6 +70,51 @@ public final class Outcomes {
                 / count(checkout -> isScheduledIn(window, checkout));
     }
 
+    /** Of the checkouts scheduled in the window, those that were refused at least once. */
+    public double refusedShare(Window window) {
+        return (double) count(checkout -> isScheduledIn(window, checkout) && history.wasRefused(checkout))
+                / count(checkout -> isScheduledIn(window, checkout));
+    }
+
+    /** Until each checkout that was never refused was first shown as saved, with its client's pauses between attempts. */
+    public Latencies timesToSave(Window window) {
+        return sinceScheduled(
+                checkout -> isScheduledIn(window, checkout) && !history.wasRefused(checkout), seen::firstSeenUs);
+    }
+
+    /** The whole life, with the gateway's time, of every automatic checkout that was completed in the window. */
+    public Latencies timesToComplete(Window window) {
+        return sinceScheduled(
+                checkout -> seen.status(checkout) == Status.COMPLETED
+                        && !history.plan().isManual(checkout)
+                        && window.covers(checkoutFinalUs[checkout]),
+                checkout -> checkoutFinalUs[checkout]);
+    }
+
+    /**
+     * Like {@link #overhead}, whatever the nodes did. A checkout counts in the window in which it ended, so that a fault
+     * is charged with those that it found open. One that outlasted the arrivals counts at their end.
+     */
+    public Latencies addedToAll(Window window) {
+        long lastUs = history.plan().workload().durationUs() - 1;
+        return sinceScheduled(
+                checkout -> history.isFollowed(checkout)
+                        && history.isAccepted(checkout)
+                        && !history.plan().isManual(checkout)
+                        && !gateway.checkouts.has(checkout, Mark.FAULTED)
+                        && window.covers(Math.min(lastUs, seen.seenFinalUs(checkout))),
+                checkout -> seen.seenFinalUs(checkout) - gateway.workingUs(checkout));
+    }
+
+    private Latencies sinceScheduled(IntPredicate which, IntToLongFunction untilUs) {
+        Latencies times = new Latencies();
+        IntStream.range(0, checkoutFinalUs.length)
+                .filter(which)
+                .forEach(checkout ->
+                        times.add(untilUs.applyAsLong(checkout) - history.plan().scheduledUs(checkout)));
+        return times;
+    }
+
     public double unforcedCompensationShare() {
         return (double) count(checkout -> seen.status(checkout) == Status.COMPENSATED
                         && seen.reason(checkout) != Reason.CANCELED
@@ -117,11 +163,20 @@ public final class Outcomes {
                         .mapToLong(number -> transferFinalUs[number] - healUs)));
     }
 
-    /** The longest that anything took to be final after the heal or its acceptance, whichever was later. */
+    /**
+     * The longest that anything took to be final after the heal or its acceptance, whichever was later. A hold that is
+     * left open is never final, so it is timed until it was authorized.
+     */
     public double slowestFinalS(long healUs) {
-        return seconds(LongStream.concat(
-                delays(this::startedUs, checkoutFinalUs, healUs),
-                delays(history.transfers()::acceptedUs, transferFinalUs, healUs)));
+        LongStream ofOpenHolds = IntStream.range(0, checkoutFinalUs.length)
+                .filter(checkout -> seen.status(checkout) == Status.AUTHORIZED && startedUs(checkout) == NEVER)
+                .mapToLong(checkout ->
+                        gateway.checkouts.lastMoneyUs(checkout) - Math.max(healUs, seen.acceptedUs(checkout)));
+        return seconds(Stream.of(
+                        delays(this::startedUs, checkoutFinalUs, healUs),
+                        delays(history.transfers()::acceptedUs, transferFinalUs, healUs),
+                        ofOpenHolds)
+                .flatMapToLong(delaysUs -> delaysUs));
     }
 
     private long startedUs(int checkout) {

@@ -24,6 +24,8 @@ public final class History {
     private final double followedShare;
     private final Sightings checkouts;
     private final boolean[] accepted;
+    private final boolean[] refused;
+    private final WriteTimes writes;
     private final Releases releases;
     private final Sightings transfers;
     private final @Nullable Transfer[] requests;
@@ -41,6 +43,8 @@ public final class History {
         checkouts = new Sightings(
                 plan.checkouts(), findings, number -> "checkout " + plan.ids().of(number));
         accepted = new boolean[plan.checkouts()];
+        refused = new boolean[plan.checkouts()];
+        writes = new WriteTimes(plan.workload().durationS());
         releases = new Releases(client.manualCapture().share() > 0 ? plan.checkouts() : 0);
         int capacity = (int) (2 * (client.payoutsPerCheckout() + client.refundsPerCheckout()) * plan.checkouts())
                 + SPARE_TRANSFER_GROUPS * client.concurrentPayoutsSameSeller();
@@ -80,6 +84,19 @@ public final class History {
 
     public boolean isAccepted(int checkout) {
         return accepted[checkout];
+    }
+
+    /** The first submit or a retry of it was answered 429 or 503. */
+    public void refuse(int checkout) {
+        refused[checkout] = true;
+    }
+
+    public boolean wasRefused(int checkout) {
+        return refused[checkout];
+    }
+
+    public WriteTimes writes() {
+        return writes;
     }
 
     public Releases releases() {

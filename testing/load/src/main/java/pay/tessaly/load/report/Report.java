@@ -21,6 +21,7 @@ public record Report(
         long seed,
         Part part,
         Map<Figure, Double> figures,
+        List<PeriodFigures> periods,
         List<Limit> limits,
         Findings findings) {
     private static final int JSON_VERSION = 1;
@@ -66,6 +67,7 @@ public record Report(
         String share = part.count() == 1 ? "" : ", part " + part.index() + "/" + part.count();
         out.printf("%n%s at base %s, seed %d%s%n", workload, show(base), seed, share);
         figures.forEach((figure, value) -> out.printf("  %-40s %14s%n", figure.label(), show(value)));
+        PeriodFigures.print(periods, out);
         out.printf("%nPromises%n");
         for (Promise promise : Promise.values()) {
             long count = findings.count(promise);
@@ -114,6 +116,8 @@ public record Report(
                 .put("parts", part.count())
                 .set("base", number(base));
         figures.forEach((figure, value) -> json.set(figure.name().toLowerCase(Locale.ROOT), number(value)));
+        ArrayNode periodRows = json.putArray("periods");
+        periods.forEach(period -> period.writeTo(periodRows.addObject()));
         ArrayNode rows = json.putArray("limits");
         for (Limit limit : limits) {
             ObjectNode row = rows.addObject()
@@ -133,7 +137,7 @@ public record Report(
         return json;
     }
 
-    private static JsonNode number(double value) {
+    static JsonNode number(double value) {
         JsonNodeFactory nodes = JsonNodeFactory.instance;
         if (!Double.isFinite(value)) {
             return nodes.nullNode();

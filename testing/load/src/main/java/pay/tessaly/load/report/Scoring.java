@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import pay.tessaly.load.audit.Outcomes;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.Latencies;
@@ -14,10 +15,16 @@ import pay.tessaly.load.traffic.WindowMeter;
 import pay.tessaly.load.workload.Pass;
 import pay.tessaly.load.workload.Pass.Measure;
 import pay.tessaly.load.workload.Pass.Window;
+import pay.tessaly.load.workload.Workload;
 
 /** Works out a run's figures, and the value of each of its limits. */
 public record Scoring(
-        History history, Traffic.Measured measured, Outcomes outcomes, GatewayCounts gateway, List<Fault> faults) {
+        History history,
+        Traffic.Measured measured,
+        Outcomes outcomes,
+        GatewayCounts gateway,
+        List<Fault> faults,
+        List<Period> otherPeriods) {
     /** Completion times rest on the nodes' clocks, so they count only if followers saw much the same. */
     private static final double MAX_MEDIAN_SIGHTING_LAG_MS = 1000;
 
@@ -41,8 +48,23 @@ public record Scoring(
                 plan.workload().seed(),
                 plan.part(),
                 figures,
+                periods(),
                 limits(),
                 history.findings());
+    }
+
+    private List<PeriodFigures> periods() {
+        Workload workload = history.plan().workload();
+        Window headline = workload.headline();
+        return Stream.of(
+                        Stream.of(new Period("measured", headline.fromS(), headline.toS())),
+                        faults.stream().flatMap(fault -> Period.aroundFault(fault.fromS(), fault.toS()).stream()),
+                        otherPeriods.stream())
+                .flatMap(periods -> periods)
+                .map(period -> period.within(workload.durationS()))
+                .filter(period -> period.fromS() < period.toS())
+                .map(period -> PeriodFigures.measure(period, history, outcomes))
+                .toList();
     }
 
     private Pass pass() {
@@ -96,7 +118,7 @@ public record Scoring(
 
     private Map<Figure, Double> figures() {
         WindowMeter headline = measured.windows().stream()
-                .filter(meter -> meter.window().limits().containsKey(Measure.MIN_COMPLETED_X))
+                .filter(meter -> meter.window().equals(history.plan().workload().headline()))
                 .findFirst()
                 .orElse(measured.wholeRun());
         Latencies overhead = overhead(headline.window());

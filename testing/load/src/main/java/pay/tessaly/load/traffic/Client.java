@@ -91,6 +91,7 @@ final class Client {
         int node = stage.nodes().pick(random, avoided);
         String target = write.target();
         write.sending();
+        long sentUs = stage.nowUs();
         unfinished++;
         connections.write(
                 node,
@@ -99,6 +100,7 @@ final class Client {
                 write.body(),
                 response -> finish(() -> {
                     inspect(target, response);
+                    stage.history().writes().add(sentUs, stage.nowUs(), Connections.isDefinite(response));
                     boolean refused = Connections.isRefused(response);
                     boolean again =
                             refused ? mayRetryRefusal : !Connections.isDefinite(response) && !stage.isPastHope();

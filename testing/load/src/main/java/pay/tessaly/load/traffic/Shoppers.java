@@ -93,6 +93,7 @@ final class Shoppers {
                 accepted(checkout);
             } else if (Connections.isRefused(response)) {
                 stage.progress().countRefused();
+                stage.history().refuse(checkout);
             }
         }
     }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
@@ -122,6 +123,14 @@ public record Workload(
         return cartSizes.entrySet().stream()
                 .mapToDouble(size -> size.getKey() * size.getValue())
                 .sum();
+    }
+
+    /** What a report's headline figures cover: the first window that limits the rate completed, or else the whole run. */
+    public Pass.Window headline() {
+        return pass.windows().stream()
+                .filter(window -> window.limits().containsKey(Pass.Measure.MIN_COMPLETED_X))
+                .findFirst()
+                .orElse(new Pass.Window(0, durationS, Map.of()));
     }
 
     public long durationUs() {

@@ -87,6 +87,20 @@ class AuditTest {
     }
 
     @Test
+    void aRefusalIsNoFastSubmitAndACheckoutThatAFaultFoundOpenCounts() throws Exception {
+        sale.history.refuse(NOT_YET_SENT);
+        Window all = new Window(0, 1000, Map.of());
+        Outcomes outcomes = sale.audit();
+
+        assertThat(outcomes.refusedShare(all)).isEqualTo(1.0 / sale.plan.checkouts());
+        assertThat(outcomes.timesToSave(all).percentileMs(100)).isZero();
+        assertThat(outcomes.timesToComplete(all).percentileMs(100)).isBetween(1000.0, 1001.0);
+        long faultUs = sale.plan.scheduledUs(COMPLETED) + 1;
+        Window ofItsEnd = new Window((faultUs + SECOND_US - 2) / 1e6, (faultUs + SECOND_US) / 1e6, Map.of());
+        assertThat(outcomes.addedToAll(ofItsEnd).percentileMs(100)).isBetween(500.0, 501.0);
+    }
+
+    @Test
     void aPayoutThatOnlyTheSweepSawIsTimedByItsRecords() throws Exception {
         sale.transferSeenUs = 200 * SECOND_US;
         sale.payOut(FIRST_LEG, 10);

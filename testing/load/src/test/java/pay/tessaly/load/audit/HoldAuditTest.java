@@ -61,6 +61,12 @@ class HoldAuditTest {
     }
 
     @Test
+    void aRunThatLeavesEveryHoldOpenIsTimedByItsAuthorizations() throws Exception {
+        hold(Capture.LEFT_OPEN);
+        assertThat(assertBroken().slowestFinalS(0)).isEqualTo(0.3);
+    }
+
+    @Test
     void capturedBeforeItsClientAsked() throws Exception {
         release(first(Capture.SHIPPED), SECOND_US);
         sale.complete(first(Capture.SHIPPED));

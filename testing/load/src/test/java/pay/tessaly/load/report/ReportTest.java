@@ -17,7 +17,14 @@ class ReportTest {
 
     private Report report(Limit... limits) {
         return new Report(
-                "test", 100, 1, Part.WHOLE, Map.of(Figure.OVERHEAD_P99_MS, Double.NaN), List.of(limits), findings);
+                "test",
+                100,
+                1,
+                Part.WHOLE,
+                Map.of(Figure.OVERHEAD_P99_MS, Double.NaN),
+                List.of(),
+                List.of(limits),
+                findings);
     }
 
     @ParameterizedTest
