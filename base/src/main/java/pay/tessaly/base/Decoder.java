@@ -3,7 +3,6 @@ package pay.tessaly.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,15 +26,22 @@ public final class Decoder {
     }
 
     public long number() {
+        return offset < end && buffer[offset] >= 0 ? buffer[offset++] : longNumber();
+    }
+
+    /** Apart, so that the usual case is small enough to be inlined everywhere. */
+    private long longNumber() {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = buffer[skip(1)];
+        int at = offset;
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte next = buffer[at++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
+                offset = at;
                 return value;
             }
         }
-        throw new MalformedException("a number is longer than ten bytes");
+        throw new MalformedException("a number is cut short, or is longer than ten bytes");
     }
 
     /** A number from 0 to {@link Integer#MAX_VALUE}. */
@@ -62,6 +68,21 @@ public final class Decoder {
     public String text() {
         int length = count();
         return length == 0 ? "" : new String(buffer, skip(length), length, UTF_8);
+    }
+
+    /** Whether the next text is this one. It makes none unless that is outside ASCII. */
+    public boolean takeTextEquals(String expected) {
+        int length = count();
+        int start = skip(length);
+        if (length != expected.length()) {
+            return length > expected.length() && expected.equals(new String(buffer, start, length, UTF_8));
+        }
+        for (int i = 0; i < length; i++) {
+            if (buffer[start + i] != expected.charAt(i)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public Decoder skipText() {
@@ -124,7 +145,7 @@ public final class Decoder {
     }
 
     public int fixed32() {
-        return ByteBuffer.wrap(buffer).getInt(skip(Integer.BYTES));
+        return BigEndian.getInt(buffer, skip(Integer.BYTES));
     }
 
     public byte[] rest() {

@@ -2,7 +2,6 @@ package pay.tessaly.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -25,12 +24,23 @@ public final class Encoder {
 
     /** Seven bits a byte, so that small numbers are short. A negative number takes ten bytes. */
     public Encoder number(long value) {
+        if ((value & ~0x7FL) == 0 && size < buffer.length) {
+            buffer[size++] = (byte) value;
+            return this;
+        }
+        return longNumber(value);
+    }
+
+    /** Apart, so that the usual case is small enough to be inlined everywhere. */
+    private Encoder longNumber(long value) {
         reserve(MAX_NUMBER_BYTES);
+        int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            buffer[size++] = (byte) (rest | 0x80);
+            buffer[at++] = (byte) (rest | 0x80);
         }
-        buffer[size++] = (byte) rest;
+        buffer[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 
@@ -48,10 +58,12 @@ public final class Encoder {
         int start = size;
         int length = value.length();
         number(length).reserve(length);
+        byte[] into = buffer;
+        int at = size;
         int seen = 0;
         for (int i = 0; i < length; i++) {
             char next = value.charAt(i);
-            buffer[size + i] = (byte) next;
+            into[at + i] = (byte) next;
             seen |= next;
         }
         size = seen < 0x80 ? size + length : start;
@@ -97,7 +109,7 @@ public final class Encoder {
     }
 
     public Encoder fixed32At(int offset, int value) {
-        ByteBuffer.wrap(buffer).putInt(offset, value);
+        BigEndian.putInt(buffer, offset, value);
         return this;
     }
 

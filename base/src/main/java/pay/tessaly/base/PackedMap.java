@@ -39,9 +39,14 @@ public final class PackedMap {
      * @param rank a number that {@link #keysRankedUpTo} can select by
      */
     public boolean put(String key, long rank, Encodable value) {
-        remove(key);
-        if (offsets.putIfAbsent(HashRange.hash(key), arena.size()) != ABSENT) {
-            return false;
+        long hash = HashRange.hash(key);
+        int before = offsets.put(hash, arena.size());
+        if (before != ABSENT) {
+            if (valueAt(before, key) == null) {
+                offsets.put(hash, before);
+                return false;
+            }
+            arena.array()[before] = 0;
         }
         value.write(record.clear().number(rank).text(key));
         arena.flag(true).bytes(record);
@@ -85,7 +90,8 @@ public final class PackedMap {
             return null;
         }
         Decoder in = new Decoder(arena.array(), offset + 1, arena.size()).nested();
-        return keyOf(in).equals(key) ? in : null;
+        in.number();
+        return in.takeTextEquals(key) ? in : null;
     }
 
     private static String keyOf(Decoder record) {

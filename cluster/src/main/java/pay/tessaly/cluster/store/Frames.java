@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.Decoder;
 
 /**
@@ -37,13 +37,12 @@ final class Frames {
         int payload = end - payload(bytes, start, end).remaining();
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, payload, end - payload);
-        return ByteBuffer.wrap(bytes).getInt(start) ^ (int) checksum.getValue();
+        return BigEndian.getInt(bytes, start) ^ (int) checksum.getValue();
     }
 
     /** Adds a salt to a record's checksum, or takes it out again. */
     static void toggle(byte[] bytes, int start, int salt) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        buffer.putInt(start, buffer.getInt(start) ^ salt);
+        BigEndian.putInt(bytes, start, BigEndian.getInt(bytes, start) ^ salt);
     }
 
     static Decoder payload(byte[] bytes, int start, int end) {

@@ -18,7 +18,7 @@ final class HttpAnswers {
     private HttpAnswers() {}
 
     static GatewayOperation operation(byte[] body) {
-        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+        try (JsonParser parser = Json.parser(body)) {
             parser.nextToken();
             return GatewayOperation.read(parser);
         }

@@ -61,7 +61,7 @@ public final class Order implements Encodable {
         boolean manualCapture = in.flag();
         int legCount = in.count();
         for (int leg = 0; leg < legCount; leg++) {
-            Split.read(in.skipText());
+            Split.skip(in.skipText());
         }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, manualCapture, legCount);
     }

@@ -3,7 +3,6 @@ package pay.tessaly.money.journal;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -32,7 +31,6 @@ public final class AccountTable implements Encodable {
     private Encoder names = new Encoder();
 
     private final IntArrayList nameEnds = IntArrayList.of(0);
-    private final Encoder wanted = new Encoder();
 
     AccountTable() {
         rows.defaultReturnValue(ABSENT);
@@ -43,7 +41,12 @@ public final class AccountTable implements Encodable {
     }
 
     int rowOf(String seller, String currency) {
-        return rows.get(hashOf(seller, currency));
+        long hash = firstHash(seller, currency);
+        int row = rows.get(hash);
+        while (!isFreeOrNamed(row, seller, currency)) {
+            row = rows.get(++hash);
+        }
+        return row;
     }
 
     @Nullable
@@ -56,7 +59,7 @@ public final class AccountTable implements Encodable {
     SellerAccounts open(String seller, String currency) {
         int row = rows.size();
         rows.put(hashOf(seller, currency), row);
-        nameEnds.add(names.raw(wanted).size());
+        nameEnds.add(names.text(seller).text(currency).size());
         if (row % ROWS_PER_PAGE == 0) {
             pages.add(new long[ROWS_PER_PAGE * SellerAccounts.WORDS]);
         }
@@ -89,25 +92,25 @@ public final class AccountTable implements Encodable {
         names = new Encoder(end).raw(names.array(), 0, end);
     }
 
-    /** The hash that these accounts have, or would get. It leaves their name in {@link #wanted}. */
+    /** The hash that these accounts have, or would get. */
     private long hashOf(String seller, String currency) {
-        wanted.clear().text(seller).text(currency);
-        long hash = HashRange.hash(seller) + 31L * currency.hashCode();
-        while (!isFreeOrWanted(rows.get(hash))) {
+        long hash = firstHash(seller, currency);
+        while (!isFreeOrNamed(rows.get(hash), seller, currency)) {
             hash++;
         }
         return hash;
     }
 
-    private boolean isFreeOrWanted(int row) {
-        return row == ABSENT
-                || Arrays.equals(
-                        names.array(),
-                        nameEnds.getInt(row),
-                        nameEnds.getInt(row + 1),
-                        wanted.array(),
-                        0,
-                        wanted.size());
+    private static long firstHash(String seller, String currency) {
+        return HashRange.hash(seller) + 31L * currency.hashCode();
+    }
+
+    private boolean isFreeOrNamed(int row, String seller, String currency) {
+        if (row == ABSENT) {
+            return true;
+        }
+        Decoder name = new Decoder(names.array(), nameEnds.getInt(row), names.size());
+        return name.takeTextEquals(seller) && name.takeTextEquals(currency);
     }
 
     private SellerAccounts view(int row, String seller, String currency) {

@@ -52,9 +52,18 @@ public record Split(long amount, long fee, long tax) implements Encodable {
         long amount = in.number();
         long fee = in.number();
         long tax = in.number();
+        check(amount, fee, tax);
+        return new Split(amount, fee, tax);
+    }
+
+    /** Fails where {@link #read} would. */
+    public static void skip(Decoder in) {
+        check(in.number(), in.number(), in.number());
+    }
+
+    private static void check(long amount, long fee, long tax) {
         if (amount < 0 || fee < 0 || tax < 0 || tax > amount - fee) {
             throw new MalformedException("fee and tax exceed the amount");
         }
-        return new Split(amount, fee, tax);
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.money.journal;
 
 import java.math.BigInteger;
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -43,7 +44,9 @@ public final class Totals implements Encodable {
 
     /** Adds the entry's postings to those accounts that these totals cover. */
     public void post(Entry entry) {
-        for (EntryKind.Move move : entry.moves()) {
+        List<EntryKind.Move> moves = entry.moves();
+        for (int i = 0; i < moves.size(); i++) {
+            EntryKind.Move move = moves.get(i);
             long amount = move.part().of(entry.split());
             add(start(move.debit()), amount);
             add(start(move.credit()) + CREDITS, amount);
