@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +50,6 @@ final class FeedReader {
      * time or this cache can hold, and then ask for them again.
      */
     static final int MAX_PAGES_IN_FLIGHT = 12;
-
-    private static final int MAX_SLICE_BYTES = 512 << 10;
 
     private static final long POLL_MS = 1000;
     private static final long MAX_PAUSE_MS = 8000;
@@ -97,28 +96,22 @@ final class FeedReader {
         this.settlements = settlements;
     }
 
-    /** Gives what it has at once, and starts to read what the shard will ask for next. */
     FeedSlice slice(int shard, long afterSeq) {
+        return batch(each -> each == shard, afterSeq).sliceOf(shard);
+    }
+
+    /** Gives what it has at once, and starts to read what the shards will ask for next. */
+    FeedBatch batch(IntPredicate shards, long afterSeq) {
         long nowMs = reactor.loop().nowMs();
         identify(nowMs);
+        FeedBatch.Builder rows = new FeedBatch.Builder(shards);
         if (feed == null || feed.isEmpty()) {
-            return new FeedSlice(
-                    "", afterSeq, new byte[0], feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
+            return rows.build("", afterSeq, feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
         }
-        Encoder rows = new Encoder();
-        Page page = visit(afterSeq, nowMs, () -> rows.size() < MAX_SLICE_BYTES, chunk -> {
-            byte[] own = chunk.byShard.get(shard);
-            if (own != null) {
-                rows.raw(own, 0, own.length);
-            }
-        });
+        Page page = visit(afterSeq, nowMs, rows::hasRoom, chunk -> rows.add(chunk.byShard));
         boolean atEnd = page.read && page.lastSeq < page.fullSeq;
-        return new FeedSlice(
-                feed,
-                Math.max(afterSeq, page.lastSeq),
-                rows.toBytes(),
-                atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END,
-                problem);
+        return rows.build(
+                feed, Math.max(afterSeq, page.lastSeq), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
     }
 
     /**

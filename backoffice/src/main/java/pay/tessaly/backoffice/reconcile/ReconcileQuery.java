@@ -11,6 +11,12 @@ public sealed interface ReconcileQuery extends Encodable {
     /** For the shard that reads this gateway's feed. */
     record Rows(int gateway, int shard, long afterSeq) implements ReconcileQuery {}
 
+    /** For that shard too: a {@link FeedBatch} for a subtree of the {@link RelayTree}. Since V0_3. */
+    record SubtreeRows(int gateway, int top, long afterSeq) implements ReconcileQuery {}
+
+    /** For a relay above the shard. Gives whether it has the rows, and then a {@link FeedBatch}. Since V0_3. */
+    record RelayedRows(int gateway, int shard, boolean subtree, String feed, long afterSeq) implements ReconcileQuery {}
+
     record Status() implements ReconcileQuery {}
 
     /** Gives the positions of the gateways whose feeds the shard reads, each behind its number. */
@@ -29,6 +35,15 @@ public sealed interface ReconcileQuery extends Encodable {
         switch (this) {
             case Rows(int gateway, int shard, long afterSeq) ->
                 out.number(0).number(gateway).number(shard).number(afterSeq);
+            case SubtreeRows(int gateway, int top, long afterSeq) ->
+                out.number(11).number(gateway).number(top).number(afterSeq);
+            case RelayedRows(int gateway, int shard, boolean subtree, String feed, long afterSeq) ->
+                out.number(12)
+                        .number(gateway)
+                        .number(shard)
+                        .flag(subtree)
+                        .text(feed)
+                        .number(afterSeq);
             case Status() -> out.number(1);
             case Positions() -> out.number(10);
             case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
@@ -46,6 +61,8 @@ public sealed interface ReconcileQuery extends Encodable {
             case 0 -> new Rows(in.count(), in.count(), in.number());
             case 1 -> new Status();
             case 10 -> new Positions();
+            case 11 -> new SubtreeRows(in.count(), in.count(), in.number());
+            case 12 -> new RelayedRows(in.count(), in.count(), in.flag(), in.text(), in.number());
             case 2 -> new ListBreaks(in.count(), in.flag(), in.count());
             case 3 -> new FindBreak(in.count());
             case 4 -> new ListLateFacts(in.count(), in.count());

@@ -4,10 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.extension.StateMachineExtension;
@@ -25,8 +27,6 @@ import pay.tessaly.money.saga.Verdict;
 
 /** A shard's reconciliation while one replica leads: it fetches rows, has them matched, and commits the results. */
 final class Reconciler implements StateMachineExtension.Duty {
-    private static final long POLL_AT_END_MS = 500;
-    private static final long POLL_BEHIND_MS = 100;
     private static final long COMMIT_MS = 1000;
 
     /** With this much waiting, progress is large, and is saved less often. */
@@ -40,6 +40,8 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Leader leader;
     private final Matching matching;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
+    private final Map<Integer, FeedSource> sources = new HashMap<>();
+    private final Map<Integer, FeedRelay> relays = new TreeMap<>();
     private final Map<Integer, PositionKeeper> positions = new TreeMap<>();
     private final long startedMs;
     private final Runnable stopMeasuring;
@@ -88,6 +90,24 @@ final class Reconciler implements StateMachineExtension.Duty {
                 gateway, _ -> new FeedReader(reactor, extension.feeds().get(gateway), extension.sorter()));
     }
 
+    private FeedSource source(int gateway) {
+        return sources.computeIfAbsent(
+                gateway,
+                _ -> new FeedSource(
+                        reactor,
+                        gateway,
+                        extension.shard().id(),
+                        readerOf(gateway).id()));
+    }
+
+    private FeedRelay relay(int gateway) {
+        return relays.computeIfAbsent(
+                gateway,
+                _ -> new FeedRelay(
+                        reactor.loop()::nowMs,
+                        (feed, afterSeq, then) -> source(gateway).fetch(true, feed, afterSeq, then)));
+    }
+
     /** A leader that has never reached the feed's end is at least as far behind as it has led. */
     private void measure(Readings readings) {
         readings.add(Metric.OPEN_BREAKS, state.breaks().openCount());
@@ -98,6 +118,7 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     @Override
     public void tick() {
+        relays.values().forEach(FeedRelay::tick);
         if (leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
             return;
         }
@@ -122,19 +143,37 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     private void fetch(FeedCursor cursor, long askedMs) {
         cursor.dueMs = Long.MAX_VALUE;
-        var query = new ReconcileQuery.Rows(cursor.gateway, extension.shard().id(), cursor.fetchedSeq);
-        reactor.router().read(readerOf(cursor.gateway).id(), query, 0, answer -> {
+        int self = extension.shard().id();
+        Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + POLL_AT_END_MS;
-            if (answer instanceof Answer.Ok ok && !ended) {
-                FeedSlice slice = FeedSlice.read(Reply.valueOf(ok.body()));
-                if (slice.endAgeMs() == FeedSlice.NOT_AT_END && slice.problem().isEmpty()) {
-                    cursor.dueMs = slice.lastSeq() > cursor.fetchedSeq ? nowMs : nowMs + POLL_BEHIND_MS;
-                }
-                cursor.problem = slice.problem();
-                matching.take(cursor, slice, askedMs, nowMs);
+            cursor.dueMs = nowMs + FeedSource.pauseMs(batch, cursor.fetchedSeq);
+            if (batch != null && !ended) {
+                cursor.problem = batch.problem();
+                matching.take(cursor, batch.sliceOf(self), askedMs, nowMs);
             }
-        });
+        };
+        // A relay gets its own rows with its subtree's.
+        FeedRelay own = relays.get(cursor.gateway);
+        FeedBatch cached = own == null ? null : own.serve(shard -> shard == self, cursor.feed, cursor.fetchedSeq);
+        if (cached == null) {
+            source(cursor.gateway).fetch(false, cursor.feed, cursor.fetchedSeq, take);
+        } else {
+            take.accept(cached);
+        }
+    }
+
+    private FeedBatch readRows(int gateway, IntPredicate shards, long afterSeq) {
+        return gateway < extension.feeds().size()
+                ? reader(gateway).batch(shards, afterSeq)
+                : new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "the nodes' --gateway lists differ");
+    }
+
+    private Reply relayRows(ReconcileQuery.RelayedRows asked) {
+        IntPredicate shards = asked.subtree() ? RelayTree.subtree(asked.shard()) : shard -> shard == asked.shard();
+        FeedBatch batch = asked.gateway() < extension.feeds().size()
+                ? relay(asked.gateway()).serve(shards, asked.feed(), asked.afterSeq())
+                : null;
+        return Reply.of(batch == null ? out -> out.flag(false) : out -> batch.write(out.flag(true)));
     }
 
     private void commit(long nowMs) {
@@ -165,15 +204,10 @@ final class Reconciler implements StateMachineExtension.Duty {
         Breaks breaks = state.breaks();
         return switch (ReconcileQuery.read(query)) {
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
-                Reply.of(
-                        gateway < extension.feeds().size()
-                                ? reader(gateway).slice(shard, afterSeq)
-                                : new FeedSlice(
-                                        "",
-                                        afterSeq,
-                                        new byte[0],
-                                        FeedSlice.NOT_AT_END,
-                                        "the nodes' --gateway lists differ"));
+                Reply.of(readRows(gateway, each -> each == shard, afterSeq).sliceOf(shard));
+            case ReconcileQuery.SubtreeRows(int gateway, int top, long afterSeq) ->
+                Reply.of(readRows(gateway, RelayTree.subtree(top), afterSeq));
+            case ReconcileQuery.RelayedRows asked -> relayRows(asked);
             case ReconcileQuery.Status() -> Reply.of(status());
             case ReconcileQuery.Positions() ->
                 Reply.of(out -> out.list(

@@ -64,6 +64,19 @@ final class WaitingRows {
                 .bytes(scratch);
     }
 
+    /** Leaves out the packed rows up to a position. */
+    static byte[] after(long seq, byte[] rows) {
+        Decoder in = new Decoder(rows);
+        int left = rows.length;
+        while (left > 0 && in.number() <= seq) {
+            in.number();
+            in.flag();
+            in.nested();
+            left = in.remaining();
+        }
+        return left == rows.length ? rows : Arrays.copyOfRange(rows, rows.length - left, rows.length);
+    }
+
     private static long place(int gateway, long seq) {
         return (long) gateway << SEQ_BITS | seq;
     }
