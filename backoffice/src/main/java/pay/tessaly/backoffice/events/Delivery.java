@@ -78,7 +78,8 @@ public final class Delivery {
         receiver = extension.receivers.open(
                 extension.reactor.index(), webhook.url().resolve("/"));
         views = extension.views;
-        window = new DeliveryWindow(loop);
+        window = new DeliveryWindow(
+                loop, () -> extension.reactor.view().placement().shards().size());
         next = position.next();
         backlog = position.backlog().copy();
     }

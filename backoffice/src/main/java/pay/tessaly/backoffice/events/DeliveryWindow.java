@@ -1,13 +1,19 @@
 package pay.tessaly.backoffice.events;
 
+import java.util.function.IntSupplier;
 import pay.tessaly.cluster.host.Loop;
 
 /** When one shard may send a webhook its next request. */
 final class DeliveryWindow {
     /** Requests may run this far ahead of the newest that was answered. One that hangs is soon overtaken, and takes no room. */
-    private static final int AHEAD = 32;
+    private static final int MAX_AHEAD = 32;
 
-    private static final int MAX_IN_FLIGHT = 128;
+    /** All shards call the same receiver, so many shards share this out. Each needs two, for one to overtake the other. */
+    private static final int AHEAD_IN_CLUSTER = 4096;
+
+    private static final int MIN_AHEAD = 2;
+    private static final int IN_FLIGHT_PER_AHEAD = 4;
+
     /** This many failures in a row mean that the receiver is down, and not that it dislikes an event. */
     private static final int FAILURES_WHEN_DOWN = 8;
 
@@ -15,6 +21,7 @@ final class DeliveryWindow {
     private static final long MAX_PAUSE_MS = 30_000;
 
     private final Loop loop;
+    private final IntSupplier shards;
     private long sent;
     private long newestAnswered;
     private int inFlight;
@@ -22,7 +29,8 @@ final class DeliveryWindow {
     private int pauses;
     private long pausedUntilMs = Long.MIN_VALUE;
 
-    DeliveryWindow(Loop loop) {
+    DeliveryWindow(Loop loop, IntSupplier shards) {
+        this.shards = shards;
         this.loop = loop;
     }
 
@@ -31,9 +39,10 @@ final class DeliveryWindow {
         if (loop.nowMs() < pausedUntilMs) {
             return false;
         }
+        int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
         return failuresInARow >= FAILURES_WHEN_DOWN
                 ? inFlight == 0
-                : sent - newestAnswered < AHEAD && inFlight < MAX_IN_FLIGHT;
+                : sent - newestAnswered < ahead && inFlight < IN_FLIGHT_PER_AHEAD * ahead;
     }
 
     /** Returns the request's number. */

@@ -37,12 +37,16 @@ public final class RunDriver {
 
     private static final int MAX_PENDING_PAYOUTS = 24_000;
 
+    /** Asking whether a run is over takes a read of each ledger shard, so with many of them it is asked less often. */
+    private static final long POLL_MS_PER_SHARD = 10;
+
     private final Reactor reactor;
     private final Leader leader;
     private final Finance finance;
     private final IntUnaryOperator takeSpare;
     private long deliveredUpTo;
     private int runsPolled;
+    private long pollDueMs = Long.MIN_VALUE;
     private boolean stepping;
     private boolean asking;
     private boolean ended;
@@ -69,7 +73,8 @@ public final class RunDriver {
         long number = finance.notices().nextNumber();
         if (notice != null && number > deliveredUpTo) {
             deliver(notice, number);
-        } else if (!finance.runs().open().isEmpty()) {
+        } else if (!finance.runs().open().isEmpty() && reactor.loop().nowMs() >= pollDueMs) {
+            pollDueMs = reactor.loop().nowMs() + POLL_MS_PER_SHARD * shards().size();
             List<Run> open = List.copyOf(finance.runs().open());
             finishIfOver(open.get(Math.floorMod(runsPolled++, open.size())));
         }
