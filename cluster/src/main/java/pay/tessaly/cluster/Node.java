@@ -19,6 +19,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.directory.HeartbeatBatcher;
 import pay.tessaly.cluster.directory.Membership;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
@@ -56,6 +57,7 @@ public final class Node {
     private final View view = new View();
     private final List<Reactor> reactors = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
+    private final List<HeartbeatBatcher> heartbeatBatchers = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
     private final Storage storage;
@@ -84,6 +86,7 @@ public final class Node {
             Reactor reactor =
                     new Reactor(index, loop, messageBatcher, new Router(index, loop, messageBatcher, view), view);
             reactors.add(reactor);
+            heartbeatBatchers.add(new HeartbeatBatcher(reactor));
             inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
         }
         membership = new Membership(reactors.getFirst(), config, host, clock, departure::hasBegun, this::place);
@@ -233,6 +236,12 @@ public final class Node {
         if (message.type() == Message.Type.PEER && !clock.isChecked()) {
             // Taking no part in consensus keeps it from leading. The sender, at least, is there to tell the time.
             reactors.getFirst().loop().execute(() -> membership.ping(from));
+            return;
+        }
+        if (message.target() == Shard.DIRECTORY_ID && message.type() == Message.Type.READ) {
+            heartbeatBatchers
+                    .get(reactor.index())
+                    .deliver(() -> replicas.get(reactor.index()).deliver(from, message));
             return;
         }
         switch (message.type()) {

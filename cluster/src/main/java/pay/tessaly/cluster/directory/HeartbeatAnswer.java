@@ -1,7 +1,10 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -24,6 +27,15 @@ sealed interface HeartbeatAnswer extends Encodable {
         }
     }
 
+    /** What turns the list with the node's digest into the present one, by shard. Since V0_3. */
+    record NewLeaders(long digest, Map<Integer, Integer> replicaIds) implements HeartbeatAnswer {
+        List<Integer> applyTo(List<Integer> before) {
+            List<Integer> after = new ArrayList<>(before);
+            replicaIds.forEach(after::set);
+            return after;
+        }
+    }
+
     record NameTaken() implements HeartbeatAnswer {}
 
     @Override
@@ -33,6 +45,12 @@ sealed interface HeartbeatAnswer extends Encodable {
             case Leading(long digest, List<Integer> replicaIds) ->
                 out.number(1).number(digest).list(replicaIds, (replicaId, to) -> to.number(replicaId + 1));
             case NameTaken() -> out.number(2);
+            case NewLeaders(long digest, Map<Integer, Integer> replicaIds) ->
+                out.number(3)
+                        .number(digest)
+                        .list(
+                                replicaIds.entrySet(),
+                                (each, to) -> to.number(each.getKey()).number(each.getValue() + 1));
         }
     }
 
@@ -42,6 +60,13 @@ sealed interface HeartbeatAnswer extends Encodable {
             case 0 -> new NoNews();
             case 1 -> new Leading(in.number(), in.list(from -> from.count() - 1));
             case 2 -> new NameTaken();
+            case 3 -> {
+                NewLeaders news = new NewLeaders(in.number(), new TreeMap<>());
+                for (int left = in.count(); left > 0; left--) {
+                    news.replicaIds.put(in.count(), in.count() - 1);
+                }
+                yield news;
+            }
             default -> throw MalformedException.unknown("answer to a heartbeat", tag);
         };
     }

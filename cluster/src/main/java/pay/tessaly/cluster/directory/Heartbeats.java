@@ -23,6 +23,7 @@ final class Heartbeats {
     private final BooleanSupplier leaving;
     private final LeaseRenewal renewal;
     private long leadersDigest;
+    private List<Integer> leaders = List.of();
     private boolean waiting;
     private boolean answered;
 
@@ -60,6 +61,12 @@ final class Heartbeats {
         reactor.loop().schedule(periodMs(reactor.view().placement()), this::start);
     }
 
+    private void learn(long digest, List<Integer> replicaIds) {
+        leadersDigest = digest;
+        leaders = replicaIds;
+        reactor.view().report(replicaIds);
+    }
+
     private void onAnswer(Answer answer, long askedMs) {
         waiting = false;
         answered = answer instanceof Answer.Ok;
@@ -67,10 +74,9 @@ final class Heartbeats {
             Decoder body = ok.body();
             switch (HeartbeatAnswer.read(body)) {
                 case HeartbeatAnswer.NoNews() -> {}
-                case HeartbeatAnswer.Leading(long digest, List<Integer> replicaIds) -> {
-                    leadersDigest = digest;
-                    reactor.view().report(replicaIds);
-                }
+                case HeartbeatAnswer.Leading(long digest, List<Integer> replicaIds) -> learn(digest, replicaIds);
+                // One heartbeat is out at a time, so this node still has the list whose digest it sent.
+                case HeartbeatAnswer.NewLeaders news -> learn(news.digest(), news.applyTo(leaders));
                 case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
             }
             renewal.onDirectory(body.remaining() == 0 ? 0 : body.number(), askedMs);

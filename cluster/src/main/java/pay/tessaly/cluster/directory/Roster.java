@@ -2,6 +2,7 @@ package pay.tessaly.cluster.directory;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ final class Roster implements Health {
     private final Supplier<Placement> placement;
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Claim> claimsByAddress = new HashMap<>();
+    private List<Presence> presences = List.of();
+    private boolean wasComplete;
+    private boolean hasNews = true;
     private long listeningSinceMs;
     private long nowMs;
 
@@ -49,6 +53,27 @@ final class Roster implements Health {
         claimsByAddress.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
     }
 
+    /** Whether anything that a decision can depend on has changed since the last call. */
+    boolean takeNews() {
+        List<Presence> now = Stream.concat(
+                        placement.get().members().stream().map(Member::name), heard.keySet().stream())
+                .map(this::of)
+                .toList();
+        boolean changed = hasNews || wasComplete != isComplete() || !now.equals(presences);
+        presences = now;
+        wasComplete = isComplete();
+        hasNews = false;
+        return changed;
+    }
+
+    private static boolean saysTheSame(DirectoryQuery.Heartbeat one, DirectoryQuery.Heartbeat other) {
+        return one.member().equals(other.member())
+                && one.leaving() == other.leaving()
+                && one.replicas().equals(other.replicas())
+                && one.build().equals(other.build())
+                && one.health().impaired() == other.health().impaired();
+    }
+
     /** Whether every live node has had time to be heard. */
     boolean isComplete() {
         return nowMs - listeningSinceMs > silentMs();
@@ -63,6 +88,7 @@ final class Roster implements Health {
         if (holder == null
                 || holder.address().equals(node.address())
                 || (isComplete() && !of(node.name()).isAlive())) {
+            hasNews |= last == null || !saysTheSame(last.heartbeat, heartbeat);
             heard.put(node.name(), new Heard(heartbeat, atMs));
             return true;
         }

@@ -24,15 +24,14 @@ import pay.tessaly.cluster.statemachine.LeaderRole;
 
 /** The directory's leader: it hears the nodes' heartbeats, and decides the next placement. */
 final class Supervisor implements LeaderRole {
-    private static final byte[] NO_NEWS = new HeartbeatAnswer.NoNews().toBytes();
     private static final int ROUNDS_PER_HEARTBEAT = 3;
 
     private final Loop loop;
     private final Directory directory;
     private final Leader leader;
     private final Roster roster;
-    private byte[] leaders = NO_NEWS;
-    private long leadersDigest;
+    private final LeaderNews leaders = new LeaderNews();
+    private long plannedVersion = -1;
     private long proposedVersion;
     private long nextRoundMs;
 
@@ -66,7 +65,8 @@ final class Supervisor implements LeaderRole {
         if (!roster.hear(heartbeat)) {
             return Answer.ok(new HeartbeatAnswer.NameTaken());
         }
-        byte[] news = heartbeat.leadersDigest() == leadersDigest ? NO_NEWS : leaders;
+        byte[] news =
+                leaders.since(heartbeat.leadersDigest(), directory.placement().featureLevel());
         return Answer.ok(out ->
                 out.raw(news, 0, news.length).number(directory.placement().version()));
     }
@@ -95,13 +95,17 @@ final class Supervisor implements LeaderRole {
         }
         nextRoundMs = loop.nowMs() + roster.periodMs() / ROUNDS_PER_HEARTBEAT;
         roster.refresh();
+        Placement now = directory.placement();
+        // All that follows depends only on these two, so a cluster at rest isn't planned again.
+        if (!roster.takeNews() && now.version() == plannedVersion) {
+            return;
+        }
+        plannedVersion = now.version();
         var leading = HeartbeatAnswer.Leading.of(status().leaders());
         boolean allLed = !leading.replicaIds().contains(Shard.NO_REPLICA_ID);
         if (allLed || roster.isComplete()) {
-            leaders = leading.toBytes();
-            leadersDigest = leading.digest();
+            leaders.publish(leading);
         }
-        Placement now = directory.placement();
         if (proposedVersion <= now.version()) {
             List<Shard> shards = now.isFounded() && hasHeardAll() ? Planner.plan(now, roster) : now.shards();
             Placement next = now.next(now.isFounded() || allLed, members(now, shards), shards);
