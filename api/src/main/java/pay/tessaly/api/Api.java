@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
@@ -18,11 +19,14 @@ public final class Api {
     private final String adminKey;
     private final List<Route> routes;
     private final AdmissionController admission;
+    private final ShardSurvey survey;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
         this.routes = List.copyOf(routes);
+        survey = new ShardSurvey(node.reactors().getFirst(), node.scatterGather());
+        node.scatterGather().offer(survey);
         admission = new AdmissionController(node.reactors().size());
     }
 
@@ -31,7 +35,7 @@ public final class Api {
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(reactor.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(reactor, asProbe(request), respond, log, admission);
+            Exchange exchange = new Exchange(reactor, asProbe(request), respond, log, admission, survey);
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
     }

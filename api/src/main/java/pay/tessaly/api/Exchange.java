@@ -2,17 +2,20 @@ package pay.tessaly.api;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
@@ -42,6 +45,7 @@ public final class Exchange {
     private final Target target;
     private final RequestLog log;
     private final AdmissionController admission;
+    private final ShardSurvey survey;
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
@@ -54,7 +58,9 @@ public final class Exchange {
             Request request,
             Consumer<Response> respond,
             RequestLog log,
-            AdmissionController admission) {
+            AdmissionController admission,
+            ShardSurvey survey) {
+        this.survey = survey;
         this.admission = admission;
         this.reactor = reactor;
         this.request = request;
@@ -217,17 +223,35 @@ public final class Exchange {
         readEach(placement().shards(kind), query, then);
     }
 
-    /** @param shards in the order of their ids, which is that of the answers */
+    /** Gives the answers in the shards' order. */
     public void readEach(List<Shard> shards, Encodable query, Consumer<List<Decoder>> then) {
-        Map<Integer, Decoder> answers = new TreeMap<>();
-        for (Shard shard : shards) {
-            read(shard, query, answer -> {
-                answers.put(shard.id(), answer);
-                if (answers.size() == shards.size()) {
-                    then.accept(List.copyOf(answers.values()));
-                }
-            });
+        readApart(shards, _ -> query, then);
+    }
+
+    /** @param queries gives each shard's, by its place in the list */
+    public void readApart(List<Shard> shards, IntFunction<Encodable> queries, Consumer<List<Decoder>> then) {
+        BiConsumer<Shard, Answer> collector = collect(shards, then);
+        for (int each = 0; each < shards.size(); each++) {
+            Shard shard = shards.get(each);
+            reactor.router().read(shard.id(), queries.apply(each), 0, answer -> collector.accept(shard, answer));
         }
+    }
+
+    /** Like {@link #readEach}, for most of the cluster's shards, and a query that changes nothing and has a short answer. */
+    public void survey(List<Shard> shards, Encodable query, Consumer<List<Decoder>> then) {
+        survey.read(reactor, shards, query, collect(shards, then));
+    }
+
+    private BiConsumer<Shard, Answer> collect(List<Shard> shards, Consumer<List<Decoder>> then) {
+        Map<Integer, Decoder> answers = new HashMap<>();
+        return (shard, answer) -> run(() -> {
+            answers.put(shard.id(), open(answer));
+            if (answers.size() == shards.size()) {
+                then.accept(shards.stream()
+                        .map(each -> requireNonNull(answers.get(each.id())))
+                        .toList());
+            }
+        });
     }
 
     /** The body of an answer that has no verdict in front. */

@@ -16,7 +16,7 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing) {
 
     /** The lag is read second, so the time between the two reads counts against having caught up. */
     static void read(Exchange exchange, Consumer<RecoveryProgress> then) {
-        exchange.readEach(
+        exchange.survey(
                 ShardKinds.shards(exchange.placement()),
                 new Query.OfRecovery(new RecoveryQuery.Status()),
                 answers -> Standing.read(

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Waves;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
@@ -39,23 +41,60 @@ record Listing<T>(
                 : Numbered.parse(exchange, letter, after)
                         .orElseThrow(() -> Problem.invalid("after", "must be an id from this list"));
         unread.removeIf(shard -> shard.id() < from.shard().id());
-        readNext(
-                exchange,
-                unread,
-                from.number(),
-                exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT),
-                new ArrayList<>());
+        new Reading(exchange, unread, from, exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT)).readOn();
     }
 
     /** It takes one more than the limit, to learn whether there are more. */
-    private void readNext(Exchange exchange, ArrayDeque<Shard> unread, int afterNumber, int limit, List<T> found) {
-        if (found.size() <= limit && !unread.isEmpty()) {
-            exchange.read(unread.remove(), query.apply(afterNumber, limit + 1 - found.size()), answer -> {
-                found.addAll(answer.list(reader));
-                readNext(exchange, unread, 0, limit, found);
-            });
-            return;
+    private final class Reading {
+        private final Exchange exchange;
+        private final ArrayDeque<Shard> unread;
+        private final Numbered from;
+        private final int limit;
+        private final Waves waves = new Waves();
+        private final List<T> found = new ArrayList<>();
+        private boolean surveyed;
+
+        Reading(Exchange exchange, ArrayDeque<Shard> unread, Numbered from, int limit) {
+            this.exchange = exchange;
+            this.unread = unread;
+            this.from = from;
+            this.limit = limit;
         }
+
+        void readOn() {
+            int room = limit + 1 - found.size();
+            if (room <= 0 || unread.isEmpty()) {
+                show(exchange, found, limit);
+            } else if (waves.hasBegun() && !surveyed && unread.size() > Waves.WIDEST) {
+                skipEmptyShards();
+            } else {
+                List<Shard> wave = waves.next(unread, Waves.WIDEST);
+                exchange.readApart(
+                        wave,
+                        each -> query.apply(wave.get(each).id() == from.shard().id() ? from.number() : 0, room),
+                        answers -> {
+                            for (int each = 0; each < wave.size() && found.size() <= limit; each++) {
+                                found.addAll(answers.get(each).list(reader));
+                            }
+                            readOn();
+                        });
+            }
+        }
+
+        private void skipEmptyShards() {
+            surveyed = true;
+            List<Shard> asked = List.copyOf(unread);
+            exchange.survey(asked, query.apply(0, 1), firsts -> {
+                unread.clear();
+                IntStream.range(0, asked.size())
+                        .filter(each -> firsts.get(each).count() > 0)
+                        .forEach(each -> unread.add(asked.get(each)));
+                readOn();
+            });
+        }
+    }
+
+    private void show(Exchange exchange, List<T> found, int limit) {
         List<T> page = found.subList(0, Math.min(limit, found.size()));
         exchange.json(200, json -> {
             Json.objects(json, name, page, each -> view.accept(each, json));

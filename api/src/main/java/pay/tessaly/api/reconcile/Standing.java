@@ -17,7 +17,7 @@ public record Standing(long lagMs, long openPayoutBreaks) {
 
     public static void read(Exchange exchange, Consumer<Standing> then) {
         List<Shard> shards = ShardKinds.shards(exchange.placement());
-        exchange.readEach(shards, new ReconcileQuery.Status(), answers -> {
+        exchange.survey(shards, new ReconcileQuery.Status(), answers -> {
             long lagMs = 0;
             long payoutBreaks = 0;
             for (int i = 0; i < shards.size(); i++) {

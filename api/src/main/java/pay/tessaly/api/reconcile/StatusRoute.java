@@ -86,7 +86,7 @@ public final class StatusRoute {
     }
 
     private static void readShards(Exchange exchange, Consumer<List<ShardStatus>> then) {
-        exchange.readEach(
+        exchange.survey(
                 ShardKinds.shards(exchange.placement()),
                 new ReconcileQuery.Status(),
                 answers -> then.accept(answers.stream().map(ShardStatus::read).toList()));

@@ -49,9 +49,15 @@ public final class ScatterGather {
 
     /** Answers exactly once, with whatever has come in time. */
     public <T extends Encodable> void ask(Topic<T> topic, Encodable question, Consumer<Result<T>> then) {
+        List<String> all =
+                reactor.view().placement().members().stream().map(Member::name).toList();
+        ask(topic, question, all, then);
+    }
+
+    /** Asks only these nodes, and this one. */
+    <T extends Encodable> void ask(Topic<T> topic, Encodable question, List<String> nodes, Consumer<Result<T>> then) {
         // Those who didn't answer go last, which makes them leaves.
-        List<String> others = reactor.view().placement().members().stream()
-                .map(Member::name)
+        List<String> others = nodes.stream()
                 .filter(name -> !name.equals(self))
                 .sorted(Comparator.comparing(name -> !answeredLast.contains(name)))
                 .toList();

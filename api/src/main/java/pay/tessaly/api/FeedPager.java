@@ -1,0 +1,122 @@
+package pay.tessaly.api;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * Reads one page of a feed that lies in several shards' histories. It takes from the shards in turn, so that a busy one
+ * can't starve the rest. The shards of one of the {@link Waves} share the room that is left, so nothing is read in vain.
+ */
+public final class FeedPager<T> {
+    /** After this long a page that has something goes out as it is. */
+    private static final long PATIENCE_MS = 2000;
+
+    /** @param more whether the shard's history goes on after {@code next} */
+    public record Run<T>(List<T> items, long next, boolean more) {}
+
+    public record Page<T>(List<T> items, Cursor next, boolean more) {}
+
+    public interface Feed<T> {
+        Encodable query(long position, int limit);
+
+        Run<T> read(Shard shard, Decoder answer);
+
+        /** A query that gives the position of a shard's end, if the feed has one. */
+        default @Nullable Encodable endQuery() {
+            return null;
+        }
+    }
+
+    private final Exchange exchange;
+    private final Feed<T> feed;
+    private final List<Shard> shards;
+    private final int limit;
+    private final long[] positions;
+    private final long startedMs;
+    private final Waves waves = new Waves();
+    private final List<T> found = new ArrayList<>();
+
+    /** Indexes into the shards. */
+    private final ArrayDeque<Integer> unread = new ArrayDeque<>();
+
+    private final ArrayDeque<Integer> cutShort = new ArrayDeque<>();
+    private int turn;
+    private boolean leftSome;
+    private boolean knowsEnds;
+
+    /** @param wanted picks the shards to read, by their index */
+    public FeedPager(Exchange exchange, Feed<T> feed, List<Shard> shards, IntPredicate wanted, int limit) {
+        this.exchange = exchange;
+        this.feed = feed;
+        this.shards = shards;
+        this.limit = limit;
+        startedMs = exchange.reactor().loop().nowMs();
+        Cursor cursor = Cursor.ofFeed(exchange, shards);
+        positions = cursor.positions();
+        turn = cursor.turn();
+        IntStream.range(turn, turn + shards.size())
+                .map(each -> each % shards.size())
+                .filter(wanted)
+                .forEach(unread::add);
+    }
+
+    /** Once the page is full, it asks for nothing, only to learn whether there is more. */
+    public void read(Consumer<Page<T>> then) {
+        int room = limit - found.size();
+        boolean hasMore = leftSome || !cutShort.isEmpty();
+        boolean isLate = !found.isEmpty() && exchange.reactor().loop().nowMs() - startedMs > PATIENCE_MS;
+        Encodable endQuery = knowsEnds ? null : feed.endQuery();
+        if ((unread.isEmpty() && cutShort.isEmpty()) || (room == 0 && hasMore) || isLate) {
+            then.accept(new Page<>(found, new Cursor(turn, positions), hasMore || !unread.isEmpty()));
+        } else if (endQuery != null && waves.hasBegun() && unread.size() > Waves.WIDEST) {
+            skipThoseAtTheirEnd(endQuery, () -> read(then));
+        } else {
+            boolean isFirstVisit = !unread.isEmpty();
+            List<Integer> wave = waves.next(isFirstVisit ? unread : cutShort, room == 0 ? Waves.WIDEST : room);
+            if (isFirstVisit && room > 0) {
+                turn = (wave.getLast() + 1) % shards.size();
+            }
+            readWave(wave, room / wave.size(), () -> read(then));
+        }
+    }
+
+    private void skipThoseAtTheirEnd(Encodable endQuery, Runnable then) {
+        knowsEnds = true;
+        List<Integer> asked = List.copyOf(unread);
+        exchange.survey(asked.stream().map(shards::get).toList(), endQuery, ends -> {
+            unread.clear();
+            IntStream.range(0, asked.size())
+                    .filter(each -> ends.get(each).number() != positions[asked.get(each)])
+                    .forEach(each -> unread.add(asked.get(each)));
+            then.run();
+        });
+    }
+
+    private void readWave(List<Integer> wave, int share, Runnable then) {
+        exchange.readApart(
+                wave.stream().map(shards::get).toList(),
+                each -> feed.query(positions[wave.get(each)], share),
+                answers -> {
+                    for (int each = 0; each < wave.size(); each++) {
+                        int index = wave.get(each);
+                        Run<T> run = feed.read(shards.get(index), answers.get(each));
+                        found.addAll(run.items);
+                        positions[index] = run.next;
+                        if (run.more && run.items.size() == share) {
+                            cutShort.add(index);
+                        } else {
+                            leftSome |= run.more;
+                        }
+                    }
+                    then.run();
+                });
+    }
+}
