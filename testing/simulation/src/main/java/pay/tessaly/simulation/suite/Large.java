@@ -1,39 +1,29 @@
 package pay.tessaly.simulation.suite;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import pay.tessaly.simulation.scale.ClusterWideReads;
 import pay.tessaly.simulation.scale.Outages;
 import pay.tessaly.simulation.scale.Rest;
-import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.scale.Traffic;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** A cluster of one-core nodes in ten zones. It counts what idling and one more node cost, and then cuts a zone's power. */
 public final class Large {
     private static final int ZONES = 10;
-    private static final long MEASURED_MS = 10_000;
+    private static final long MEASURED_S = 10;
+    private static final long MEASURED_MS = MEASURED_S * 1000;
 
-    private final World world;
-    private final Map<Machine, Set<Machine>> peers = new HashMap<>();
-    private final Map<Machine, Long> received = new HashMap<>();
-    private long packets;
-    private long bytes;
+    /** The directory's leader hears 500 heartbeats a second at most, and a relay of the settlement feed 64 reads. */
+    private static final long MAX_IDLE_PACKETS_PER_S = 1000;
 
-    private Large(World world) {
-        this.world = world;
-        world.wires().watch((from, to, size) -> {
-            peers.computeIfAbsent(from, _ -> new HashSet<>()).add(to);
-            received.merge(to, 1L, Long::sum);
-            packets++;
-            bytes += size;
-        });
-    }
+    private static final long MAX_QUICK_PACKETS_PER_S = 550;
+    private static final long MAX_IDLE_BYTES_PER_S = 100_000;
+
+    private Large() {}
 
     public static Suite suite(int nodes) {
         return new Suite(
@@ -42,34 +32,55 @@ public final class Large {
 
     private static List<Scenario> scenarios(World world) {
         world.time().count("ms until every node served", world.time().nowMs());
-        Large costs = new Large(world);
         world.time().passMs(MEASURED_MS);
-        costs.measure("idle", () -> {});
-        costs.measure("while a node joins", () -> world.addMachine().start());
+        checkIdle(world, MEASURED_S, MAX_IDLE_PACKETS_PER_S);
+        measure(
+                world,
+                "while a node joins",
+                MEASURED_S,
+                () -> world.addMachine().start());
         Rest.await(world);
-        return Suites.payments(world, 10, Outages.ofZone(world, 5000));
+        return Suites.payments(world, 10, Outages.ofZone(world, 5000), new ClusterWideReads(world));
     }
 
-    private void measure(String when, Runnable start) {
+    /** Only the counts, on the fewest nodes and shards at which a cost that grows with them shows. */
+    public static Suite quick() {
+        return new Suite("growth", _ -> new Shape(60, ZONES, 1, 200, 4, 1 << 20, 86_400_000, 1), world -> {
+            world.time().passMs(3000);
+            checkIdle(world, 2, MAX_QUICK_PACKETS_PER_S);
+            return List.of(new ClusterWideReads(world));
+        });
+    }
+
+    private static void checkIdle(World world, long seconds, long mostPackets) {
+        Traffic idle = measure(world, "idle", seconds, () -> {});
+        long packets = idle.largest(0, Traffic.Counts::packetsIn) / seconds;
+        long bytes = idle.largest(0, Traffic.Counts::bytes) / seconds;
+        Violation.unless(
+                packets <= mostPackets && bytes <= MAX_IDLE_BYTES_PER_S,
+                "an idle node gets %d packets a second, or handles %d bytes",
+                packets,
+                bytes);
+    }
+
+    private static Traffic measure(World world, String when, long seconds, Runnable start) {
         Timeline time = world.time();
         long version = world.placement().orElseThrow().version();
-        peers.clear();
-        received.clear();
-        packets = 0;
-        bytes = 0;
+        Traffic traffic = new Traffic(world);
         start.run();
-        time.passMs(MEASURED_MS);
-        long seconds = MEASURED_MS / 1000;
-        int nodes = world.machines().size();
-        time.count(when + ": packets a node a second", packets / nodes / seconds);
-        time.count(when + ": bytes a node a second", bytes / nodes / seconds);
+        time.passMs(seconds * 1000);
+        time.count(when + ": packets a node a second", traffic.mean(Traffic.Counts::packetsIn) / seconds);
+        time.count(when + ": bytes a node a second", traffic.mean(Traffic.Counts::bytes) / 2 / seconds);
+        time.count(when + ": peers a node", traffic.mean(Traffic.Counts::peers));
         time.count(
-                when + ": peers a node",
-                peers.values().stream().mapToInt(Set::size).sum() / nodes);
-        time.count(when + ": packets a second to the busiest node", Collections.max(received.values()) / seconds);
+                when + ": packets a second to the busiest node",
+                traffic.largest(0, Traffic.Counts::packetsIn) / seconds);
+        time.count(when + ": packets a second to the next", traffic.largest(1, Traffic.Counts::packetsIn) / seconds);
+        time.count(when + ": bytes a second at the busiest node", traffic.largest(0, Traffic.Counts::bytes) / seconds);
         time.count(when + ": placements", world.placement().orElseThrow().version() - version);
         time.count(
                 when + ": bytes in a whole placement",
                 world.placement().orElseThrow().toBytes().length);
+        return traffic;
     }
 }

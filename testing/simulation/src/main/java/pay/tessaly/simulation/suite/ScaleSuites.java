@@ -5,6 +5,10 @@ import static pay.tessaly.simulation.suite.Suites.standard;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.reconcile.Discrepancies;
+import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.Death;
 import pay.tessaly.simulation.scale.Decisions;
 import pay.tessaly.simulation.scale.NewAddresses;
@@ -13,11 +17,28 @@ import pay.tessaly.simulation.scale.Outages;
 import pay.tessaly.simulation.scale.TrailingSuccessor;
 import pay.tessaly.simulation.scale.UnfitNodes;
 import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
 
 /** The suites of this package. */
 public final class ScaleSuites {
     private ScaleSuites() {}
+
+    /** Enough shards for relays of the settlement feed, and for pages that skip the empty ones. */
+    private static Shape manyShards(Timeline time, int nodes) {
+        return Shape.small(time)
+                .withNodes(nodes, 0)
+                .withShards(70, 2)
+                .withLogSegmentBytes(1 << 20)
+                .withFaultyMs(20_000);
+    }
+
+    private static List<Scenario> reconcile(World world) {
+        Scenario subscribers = new Subscribers(world);
+        return List.of(new Faults(world), new Discrepancies(world), subscribers, new ReplicasAgree(world));
+    }
 
     public static Stream<Listed> all() {
         return Stream.of(
@@ -58,6 +79,9 @@ public final class ScaleSuites {
                                 NewAddresses::shape,
                                 world -> payments(world, 300, new NewAddresses(world))),
                         20),
+                new Listed(new Suite("feed-relays", time -> manyShards(time, 4), ScaleSuites::reconcile), 1),
+                new Listed(new Suite("surveys", time -> manyShards(time, 36), ScaleSuites::reconcile), 0),
+                new Listed(Large.quick(), 1),
                 new Listed(Large.suite(10), 1),
                 new Listed(Large.suite(100), 0),
                 new Listed(Large.suite(1000), 0));
