@@ -23,6 +23,7 @@ import pay.tessaly.cluster.directory.HeartbeatBatcher;
 import pay.tessaly.cluster.directory.Membership;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
+import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
@@ -64,6 +65,7 @@ public final class Node {
     private final LineageCheck lineage;
     private final Membership membership;
     private final ClusterClock clock;
+    private final SlownessChecks slowness;
     private final Readiness readiness;
     private final ScatterGather scatterGather;
     private final Replicas.Shared shared;
@@ -89,10 +91,11 @@ public final class Node {
             heartbeatBatchers.add(new HeartbeatBatcher(reactor));
             inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
         }
-        membership = new Membership(reactors.getFirst(), config, host, clock, departure::hasBegun, this::place);
+        slowness = new SlownessChecks(host, self.zone(), view.health());
+        membership = new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
-        storage = new Storage(host, config.logSegmentBytes(), self.name(), view);
+        storage = new Storage(host.withLogWriter(slowness.logWriter()), config.logSegmentBytes(), self.name(), view);
         Loop first = reactors.getFirst().loop();
         MessageBatcher unchecked =
                 new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));
@@ -113,6 +116,7 @@ public final class Node {
         Loop first = reactors.getFirst().loop();
         first.execute(lineage::start);
         first.execute(membership::start);
+        slowness.start();
         first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
     }
 

@@ -34,6 +34,11 @@ public final class SteppedLoop implements Loop {
     }
 
     @Override
+    public long cpuUs() {
+        return 0;
+    }
+
+    @Override
     public long wallMs() {
         return nowMs;
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import pay.tessaly.cluster.health.Delays;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -23,7 +24,7 @@ sealed interface Gossip extends Encodable {
      * @param systemMs the system's time of day
      * @param checkedMs the time of day that the node goes by
      */
-    record Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) implements Gossip {
+    record Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays) implements Gossip {
         static final long UNCHECKED = 0;
     }
 
@@ -63,12 +64,14 @@ sealed interface Gossip extends Encodable {
                         .flag(wantsAnswer);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
-            case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health) ->
+            case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays) -> {
                 health.write(out.number(7)
                         .number(version)
                         .number(askedMs)
                         .number(systemMs)
                         .number(checkedMs));
+                delays.write(out.text(zone));
+            }
         }
     }
 
@@ -82,7 +85,7 @@ sealed interface Gossip extends Encodable {
             case 4 -> new Found(Founding.read(in));
             case 5 -> new Changed(Change.read(in));
             case 6 -> new Ping(in.number(), in.number());
-            case 7 -> new Pong(in.number(), in.number(), in.number(), in.number(), HealthReport.read(in));
+            case 7 -> new Pong(in.number(), in.number(), in.number(), in.number(), HealthReport.read(in), in.text(), Delays.read(in));
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
             default -> throw MalformedException.unknown("gossip", tag);
         };

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import pay.tessaly.cluster.health.SlownessChecks;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -64,6 +65,7 @@ public final class Membership {
             NodeConfig config,
             Host host,
             ClusterClock clock,
+            SlownessChecks slowness,
             BooleanSupplier leaving,
             Runnable onChange) {
         this.reactor = reactor;
@@ -76,7 +78,7 @@ public final class Membership {
         this.onChange = onChange;
         lobby = new Lobby(reactor.loop(), self, this::send);
         this.clock = clock;
-        monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health());
+        monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
         heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import pay.tessaly.cluster.health.SlownessChecks;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,14 +13,18 @@ import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.health.OutlierDetector;
 import pay.tessaly.cluster.host.Loop;
 
-/** Keeps the peers' last answers to this node's pings, and compares the node's clock and health with them. */
+/** Keeps the peers' last answers to this node's pings, and compares the node's clock, health and speed with them. */
 final class PeerMonitor {
     /** A clock is read at some moment of the round trip, so it is known only to within half of that. */
     private static final long MAX_ROUND_TRIP_MS = ClusterClock.TOLERANCE_MS;
 
     private static final long FORGET_MS = 2000;
 
-    private record Heard(Gossip.Pong pong, long atMs) {
+    private record Heard(String from, Gossip.Pong pong, long atMs) {
+        SlownessChecks.Peer peer() {
+            return new SlownessChecks.Peer(from, pong.zone(), atMs - pong.askedMs(), pong.delays());
+        }
+
         ClusterClock.Reading reading() {
             long readMs = (pong.askedMs() + atMs) / 2;
             return new ClusterClock.Reading(
@@ -33,10 +38,12 @@ final class PeerMonitor {
     private final Loop loop;
     private final ClusterClock clock;
     private final NodeHealth health;
+    private final SlownessChecks slowness;
     private final OutlierDetector outliers;
     private final Map<String, Heard> byAddress = new LinkedHashMap<>();
 
-    PeerMonitor(Loop loop, ClusterClock clock, NodeHealth health) {
+    PeerMonitor(Loop loop, ClusterClock clock, NodeHealth health, SlownessChecks slowness) {
+        this.slowness = slowness;
         this.loop = loop;
         this.clock = clock;
         this.health = health;
@@ -45,7 +52,7 @@ final class PeerMonitor {
 
     Gossip.Pong answer(Gossip.Ping ping, long version) {
         long checkedMs = clock.isChecked() ? loop.wallMs() : Gossip.Pong.UNCHECKED;
-        return new Gossip.Pong(version, ping.askedMs(), clock.systemMs(), checkedMs, health.report());
+        return new Gossip.Pong(version, ping.askedMs(), clock.systemMs(), checkedMs, health.report(), slowness.zone(), slowness.delays());
     }
 
     void hear(String from, Gossip.Pong pong, List<String> sample) {
@@ -53,7 +60,7 @@ final class PeerMonitor {
         Heard last = byAddress.get(from);
         // One from the future answers this node's last run, whose steady clock was another.
         if (roundTripMs >= 0 && (last == null || last.pong.askedMs() < pong.askedMs())) {
-            byAddress.put(from, new Heard(pong, loop.nowMs()));
+            byAddress.put(from, new Heard(from, pong, loop.nowMs()));
             if (!clock.isChecked()) {
                 compareClocks(sample);
             }
@@ -62,6 +69,7 @@ final class PeerMonitor {
 
     void tick(List<String> sample) {
         compareClocks(sample);
+        slowness.update(sample.stream().map(byAddress::get).filter(Objects::nonNull).map(Heard::peer).toList());
         outliers.update(answersOf(sample).map(Gossip.Pong::health).toList(), loop.nowMs());
     }
 

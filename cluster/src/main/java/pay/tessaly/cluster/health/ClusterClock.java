@@ -134,6 +134,11 @@ public final class ClusterClock {
         }
 
         @Override
+        public long cpuUs() {
+            return loop.cpuUs();
+        }
+
+        @Override
         public void execute(Runnable task) {
             loop.execute(task);
         }

@@ -11,4 +11,8 @@ import java.util.function.Supplier;
  * @param logWriter runs tasks one at a time, and may block
  * @param workers makes further executors of that kind
  */
-public record Host(List<Loop> loops, Network network, Disk disk, Executor logWriter, Supplier<Executor> workers) {}
+public record Host(List<Loop> loops, Network network, Disk disk, Executor logWriter, Supplier<Executor> workers) {
+    public Host withLogWriter(Executor other) {
+        return new Host(loops, network, disk, other, workers);
+    }
+}

@@ -11,6 +11,9 @@ public interface Loop extends Executor {
     /** The time of day. It may jump, so it is for showing and for timeouts, never for safety. */
     long wallMs();
 
+    /** The CPU time that the loop's thread has used. It is dear to read, and is for health checks. */
+    long cpuUs();
+
     void schedule(long delayMs, Runnable task);
 
     RandomGenerator random();

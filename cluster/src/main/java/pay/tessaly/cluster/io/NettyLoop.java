@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.io;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -9,6 +11,8 @@ import pay.tessaly.cluster.host.Loop;
 
 /** A {@link Loop} on a Netty event loop, so that sockets and shards share their threads. */
 public final class NettyLoop implements Loop {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final EventLoop loop;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -34,6 +38,11 @@ public final class NettyLoop implements Loop {
     @Override
     public long wallMs() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long cpuUs() {
+        return THREADS.getCurrentThreadCpuTime() / 1000;
     }
 
     @Override

@@ -40,6 +40,11 @@ public final class VirtualLoop implements Loop {
     }
 
     @Override
+    public long cpuUs() {
+        return 0;
+    }
+
+    @Override
     public long wallMs() {
         return nowMs + wallErrorMs;
     }

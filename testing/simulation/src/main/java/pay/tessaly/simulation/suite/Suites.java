@@ -132,6 +132,7 @@ public final class Suites {
                     SMALL.stream(),
                     GatewaySuites.all(),
                     ScaleSuites.all(),
+                    SlownessSuites.all(),
                     StorageSuites.all(),
                     ConsensusSuites.all(),
                     HoldSuites.all())

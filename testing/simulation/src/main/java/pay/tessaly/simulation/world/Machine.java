@@ -211,6 +211,11 @@ public final class Machine {
         messageCostUs = costUs;
     }
 
+    /** Until it next starts, its work takes this many times as long, as beside busy neighbours. At rest it seems well. */
+    public void stretchCpu(int times) {
+        process.stretchCpu(times);
+    }
+
     /** No timer fires, while its clocks run and it still serves requests. Returns what lets them fire. */
     public Runnable holdTimers() {
         List<Runnable> held = new ArrayList<>();
@@ -277,7 +282,13 @@ public final class Machine {
 
         @Override
         public long nowMs() {
-            return originMs + (strand.nowUs() + strand.nowUs() * driftPerMillion / 1_000_000) / 1000;
+            long nowUs = strand.callersNowUs();
+            return originMs + (nowUs + nowUs * driftPerMillion / 1_000_000) / 1000;
+        }
+
+        @Override
+        public long cpuUs() {
+            return strand.readCpuUs();
         }
 
         @Override

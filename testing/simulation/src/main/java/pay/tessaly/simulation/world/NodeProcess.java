@@ -16,6 +16,7 @@ final class NodeProcess {
     }
 
     private static final int TASKS_PER_TURN = 32;
+    private static final long CPU_READING_US = 2;
 
     /** A blocked thread keeps its frames on the one real stack. */
     private static final int MAX_BLOCKED_THREADS = 6;
@@ -26,6 +27,7 @@ final class NodeProcess {
     private @Nullable Strand running;
     private boolean dead;
     private int frozen;
+    private int cpuStretch = 1;
 
     NodeProcess(Timeline time, String name) {
         this.time = time;
@@ -89,8 +91,13 @@ final class NodeProcess {
     /** The running thread spends this much CPU time, and starts no other task meanwhile. */
     void spend(long durationUs) {
         if (running != null && durationUs > 0) {
-            running.busyUntilUs = running.nowUs() + durationUs;
+            running.busyUntilUs = running.nowUs() + durationUs * cpuStretch;
+            running.cpuUs += durationUs;
         }
+    }
+
+    void stretchCpu(int times) {
+        cpuStretch = times;
     }
 
     void run(Runnable task) {
@@ -118,6 +125,7 @@ final class NodeProcess {
         private int stalls;
         private long busyUntilUs;
         private long startDelayUs;
+        private long cpuUs;
 
         private Strand(boolean mayBlock) {
             this.mayBlock = mayBlock;
@@ -134,6 +142,17 @@ final class NodeProcess {
         /** The time as this thread sees it, which is ahead by what its current task has cost so far. */
         long nowUs() {
             return Math.max(time.nowUs(), busyUntilUs);
+        }
+
+        /** A thread that blocks may read a loop's clock, and isn't ahead by that loop's work. */
+        long callersNowUs() {
+            return running != null && running.mayBlock ? time.nowUs() : nowUs();
+        }
+
+        /** Reading it takes time, so a thread can spin on it. */
+        long readCpuUs() {
+            spend(CPU_READING_US);
+            return cpuUs;
         }
 
         /** Each of its turns begins this much later. */

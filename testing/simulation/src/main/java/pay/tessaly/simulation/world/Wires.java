@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import java.util.function.ToLongBiFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Wires {
     private final List<Active> troubles = new ArrayList<>();
     private Watcher watcher = (_, _, _) -> {};
     private Censor censor = (_, _, packet) -> packet;
+    private ToLongBiFunction<Machine, Machine> distanceMs = (_, _) -> 0;
     private long quietAtUs;
     private UnaryOperator<byte[]> forger = _ -> new byte[0];
 
@@ -43,6 +45,11 @@ public final class Wires {
 
     public void watch(Watcher next) {
         watcher = next;
+    }
+
+    /** From now on, each packet from one machine to another takes this much longer. */
+    public void setDistance(ToLongBiFunction<Machine, Machine> oneWayMs) {
+        distanceMs = oneWayMs;
     }
 
     public void censorWith(Censor next) {
@@ -94,7 +101,7 @@ public final class Wires {
         if (delayMs > 0) {
             arriveLate(delayMs, arrival);
         } else {
-            time.afterUs(latencyUs(), arrival);
+            time.afterUs(latencyUs() + 1000 * distanceMs.applyAsLong(from, to), arrival);
         }
     }
 

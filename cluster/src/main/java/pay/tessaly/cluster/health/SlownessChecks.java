@@ -1,0 +1,68 @@
+package pay.tessaly.cluster.health;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * Checks whether this node's disk, CPU or network is much slower than its peers'. Each is judged by a probe that works
+ * as well without leaders, so a slow node doesn't get them back. No safety rests on it. It runs on reactor 0.
+ */
+public final class SlownessChecks {
+    private static final long DISK_MARGIN_MS = 20;
+    private static final long NETWORK_MARGIN_MS = 30;
+
+    /** A peer's last answer to a ping. */
+    public record Peer(String address, String zone, long roundTripMs, Delays delays) {}
+
+    private final Loop loop;
+    private final String zone;
+    private final DiskProbe diskProbe;
+    private final CpuProbe cpuProbe;
+    private final NetworkProbe networkProbe;
+    private final DelayCheck disk;
+    private final CpuCheck cpu;
+    private final DelayCheck network;
+
+    public SlownessChecks(Host host, String zone, NodeHealth health) {
+        loop = host.loops().getFirst();
+        this.zone = zone;
+        diskProbe = new DiskProbe(host.logWriter(), host.disk(), loop);
+        cpuProbe = new CpuProbe(host.loops());
+        networkProbe = new NetworkProbe(zone);
+        disk = new DelayCheck(
+                health, "slow_disk", DISK_MARGIN_MS, 0, "this node's disk is slow: a synced write takes %d ms, and %d on its peers");
+        cpu = new CpuCheck(cpuProbe, health);
+        network = new DelayCheck(
+                health,
+                "slow_network",
+NETWORK_MARGIN_MS, 0,
+                "this node's network is slow: it adds %d ms to a round trip, and %d on its peers");
+    }
+
+    /** The log must be written through this. */
+    public Executor logWriter() {
+        return diskProbe;
+    }
+
+    public void start() {
+        cpuProbe.start();
+    }
+
+    public String zone() {
+        return zone;
+    }
+
+    public Delays delays() {
+        return new Delays(disk.delayMs(), cpu.delayMs(), cpu.loadedDelayMs(), network.delayMs(), cpuProbe.lagMs());
+    }
+
+    /** @param peers those of a fair sample that have lately answered */
+    public void update(List<Peer> peers) {
+        List<Delays> delays = peers.stream().map(Peer::delays).toList();
+        disk.update(diskProbe.takeMs(), delays.stream().mapToLong(Delays::diskMs));
+        cpu.update(delays, loop.nowMs());
+        network.update(networkProbe.ownDelayMs(peers, cpuProbe.lagMs()), delays.stream().mapToLong(Delays::networkMs));
+    }
+}

@@ -1,0 +1,2 @@
+/** Nodes that are slow, alone or together. */
+package pay.tessaly.simulation.slow;
