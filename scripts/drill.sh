@@ -13,12 +13,13 @@ Drills:
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
+  rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
   PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
-: "${HOLDS:=1000000}" "${FILL_RATE:=30000}"
+: "${HOLDS:=1000000}" "${FILL_RATE:=30000}" "${HISTORY_MB:=20000}"
 : "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}"
 source "$(dirname "$(readlink -f "$0")")/rig.sh"
 mapfile -t all < <(seq "$NODES")
@@ -219,6 +220,41 @@ drill_expiry() {
   note "none is parked"
   sleep 5
   note "$(curl -s -H "authorization: Bearer $TPAY_GATEWAY_KEY" "$gateway/sim/stats" | jq '.answers.void["200"]') voids"
+}
+
+drill_rebuild() {
+  found_cluster 3
+  while (($(history_mb 1) < HISTORY_MB)); do add_history; done
+  local took_s=$((HOLD_S + HISTORY_MB / 50))
+  patience_s=$((120 + 10 * took_s))
+  start_sale $((WARM_S + 2 * took_s)) 0 1 2
+  at $((WARM_S - 10))
+  probe 10 1 2
+  rebuild "replaces n3" cluster remove n3
+  stop_nodes TERM 3
+  rm -r "$folder/n3"
+  at $((WARM_S + took_s))
+  stop_nodes KILL 4
+  rm -r "$folder/n4"
+  rebuild "is wiped" true
+  require_load
+}
+
+# rebuild WHAT COMMAND...: starts an empty n4, and times it until it has every shard.
+rebuild() {
+  local began_s=$SECONDS
+  start_node 4
+  note "n4 $1"
+  probe 10 1 2 &
+  await "n4 is ready" is_ready 4
+  "${@:2}" >/dev/null 2>&1
+  await "n4 has every shard" is_current_everywhere n4
+  note "it has $(history_mb 4) MB after $((SECONDS - began_s)) s"
+}
+
+is_current_everywhere() {
+  cluster_json | jq -en --arg node "$1" 'input.shards
+    | all(.move == null and any(.replicas[]; . == $node) and all(.replica_states[]; . == "current"))' >/dev/null 2>&1
 }
 
 lacks_holds() { (($(gauge parked_holds) < HOLDS)); }

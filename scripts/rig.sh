@@ -73,7 +73,7 @@ is_settled() {
 
 # await WHAT COMMAND...
 await() {
-  local deadline=$((SECONDS + 120))
+  local deadline=$((SECONDS + ${patience_s:-120}))
   until "${@:2}"; do
     ((SECONDS < deadline)) || { echo "gave up waiting until $1" && cat "$folder/events.txt" && exit 1; }
     sleep 0.25
@@ -115,6 +115,16 @@ place_holds() {
     | .client = {manual_capture: {share: 1, left_open: 1}}' "$scripts/../workloads/sale.json" >"$folder/holds.json"
   taskset -c "$TOOL_CPUS" "$tpay" load "$folder/holds.json" --base "$FILL_RATE" --gateway "$gateway" --url "$(urls 1 2 3)" \
     --json "$folder/fill.json" >"$folder/fill.log" 2>&1 || [[ -f $folder/fill.json ]] || { cat "$folder/fill.log" && exit 1; }
+}
+
+history_mb() { du -cB 1000000 "$folder/n$1"/shards/*/history | tail -n 1 | cut -f 1; }
+
+# Half a minute of sale.json's carts at FILL_RATE. The sale that follows audits the books, so this run's audit is cut short.
+add_history() {
+  jq '.duration_s = 30 | .pass = {} | .arrival = [{at_s: 0, rate: 0.3}, {at_s: 5, rate: 1}]' \
+    "$scripts/../workloads/sale.json" >"$folder/history.json"
+  timeout 37 taskset -c "$TOOL_CPUS" "$tpay" load "$folder/history.json" --base "$FILL_RATE" --gateway "$gateway" \
+    --url "$(urls 1 2 3)" >"$folder/fill.log" 2>&1 || grep -q " offered " "$folder/fill.log" || { cat "$folder/fill.log" && exit 1; }
 }
 
 # gauge NAME: its sum over three nodes.

@@ -21,6 +21,7 @@ import pay.tessaly.cluster.store.Snapshot;
 /** Serves a replica's state to an {@link Import}, a piece at a time. Only committed state is ever served. */
 final class Export {
     static final int PIECE_BYTES = 512 << 10;
+    static final int MAX_PIECE_BYTES = 4 << 20;
     static final int HISTORY = 0;
     static final int SNAPSHOT = 1;
     static final int IMAGE = 2;
@@ -33,6 +34,8 @@ final class Export {
     static final int LINEAGE = 16;
     static final int REPLACES = 17;
     static final int COMMITTED = 18;
+    static final int HISTORY_PIECE = 24;
+    static final int APPLIED_INDEX = 25;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -64,10 +67,10 @@ final class Export {
     void serve(Decoder request, @Nullable StateMachine stateMachine, Consumer<Answer> reply) {
         usedMs = loop.nowMs();
         int type = request.count();
-        if (type == HISTORY || type == HISTORY_IF_VALID) {
+        if (type == HISTORY || type == HISTORY_IF_VALID || type == HISTORY_PIECE) {
             store.readHistory(
                     request.number(),
-                    PIECE_BYTES,
+                    type == HISTORY_PIECE ? Math.min(request.count(), MAX_PIECE_BYTES) : PIECE_BYTES,
                     records -> reply.accept(
                             records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records)));
         } else if (stateMachine == null) {
@@ -80,6 +83,7 @@ final class Export {
     private void serve(int type, Decoder request, StateMachine stateMachine, Consumer<Answer> reply) {
         switch (type) {
             case LINEAGE -> reply.accept(Answer.ok(store.log().lineage()));
+            case APPLIED_INDEX -> reply.accept(Answer.ok(out -> out.number(store.log().applied().index())));
             case COMMITTED -> {
                 onCommitted.accept(LogPosition.read(request));
                 reply.accept(new Answer.Ok(new byte[0]));

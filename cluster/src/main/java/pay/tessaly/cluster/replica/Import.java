@@ -19,16 +19,16 @@ import pay.tessaly.cluster.store.Snapshot;
 final class Import {
     private static final Logger LOG = LoggerFactory.getLogger(Import.class);
 
-    /** For a move. It is several times what the busiest shard's history grows by, so the copy always catches up. */
-    static final long PACED_BYTES_PER_S = 16 << 20;
-
     private final Loop loop;
-    private final boolean paced;
-    private final boolean checksLineage;
+    private final CopyPacer pacer;
+    private final boolean hasNewRequests;
     private final RemoteReplica source;
     private final ShardStore store;
     private final Consumer<@Nullable Snapshot> done;
     private long copiedUpTo;
+    private long fetchedUpTo;
+    private boolean writing;
+    private @Nullable Runnable afterWrite;
     private boolean stopped;
 
     /**
@@ -44,21 +44,24 @@ final class Import {
             boolean paced,
             Consumer<@Nullable Snapshot> done) {
         loop = reactor.loop();
-        this.paced = paced;
-        checksLineage = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+        pacer = new CopyPacer(paced);
+        hasNewRequests = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
+        fetchedUpTo = this.copiedUpTo;
         this.done = done;
     }
 
     /** This replica's history is kept and added to, so it must be the start of the peer's. */
     void start() {
-        if (!checksLineage) {
+        if (!hasNewRequests) {
             copyHistory();
             return;
         }
+        long askedMs = loop.nowMs();
         source.lineage(ifAnswered((Lineage theirs) -> {
+            pacer.onAnswer(loop.nowMs() - askedMs);
             if (store.log().adopt(theirs)) {
                 copyHistory();
             } else {
@@ -71,12 +74,13 @@ final class Import {
         }));
     }
 
+    /** The next piece is fetched while the last is written. */
     private void copyHistory() {
         long askedMs = loop.nowMs();
         copyPiece(bytes -> {
-            long pauseMs = paced ? askedMs + bytes * 1000L / PACED_BYTES_PER_S - loop.nowMs() : 0;
+            long pauseMs = askedMs + pacer.periodMs(bytes) - loop.nowMs();
             if (bytes <= Export.PIECE_BYTES / 2) {
-                source.snapshot(ifAnswered(this::finish));
+                whenWritten(() -> source.snapshot(ifAnswered(this::finish)));
             } else if (pauseMs > 0) {
                 loop.schedule(pauseMs, this::copyHistory);
             } else {
@@ -100,7 +104,7 @@ final class Import {
                 if (bytes == 0) {
                     done.accept(null);
                 } else {
-                    finish(snapshot);
+                    whenWritten(() -> finish(snapshot));
                 }
             });
         } else {
@@ -108,15 +112,46 @@ final class Import {
         }
     }
 
+    /** @param then given the piece's size, once its write has begun */
     private void copyPiece(IntConsumer then) {
-        source.history(
-                copiedUpTo,
-                ifAnswered((byte[] records) -> store.writeHistory(copiedUpTo, records, () -> {
-                    copiedUpTo += records.length;
-                    if (!stopped) {
-                        then.accept(records.length);
-                    }
-                })));
+        long askedMs = loop.nowMs();
+        Consumer<byte @Nullable []> onPiece = ifAnswered((byte[] records) -> {
+            pacer.onFetched(loop.nowMs() - askedMs);
+            whenWritten(() -> {
+                write(records);
+                then.accept(records.length);
+            });
+        });
+        if (hasNewRequests) {
+            source.history(fetchedUpTo, pacer.pieceBytes(), onPiece);
+        } else {
+            source.history(fetchedUpTo, onPiece);
+        }
+    }
+
+    private void write(byte[] records) {
+        long startedMs = loop.nowMs();
+        long position = fetchedUpTo;
+        fetchedUpTo += records.length;
+        writing = true;
+        store.writeHistory(position, records, () -> {
+            pacer.onWritten(loop.nowMs() - startedMs);
+            copiedUpTo = position + records.length;
+            writing = false;
+            Runnable next = afterWrite;
+            afterWrite = null;
+            if (next != null && !stopped) {
+                next.run();
+            }
+        });
+    }
+
+    private void whenWritten(Runnable task) {
+        if (writing) {
+            afterWrite = task;
+        } else {
+            task.run();
+        }
     }
 
     private <T> Consumer<@Nullable T> ifAnswered(Consumer<T> then) {

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -16,6 +17,16 @@ public record RemoteReplica(Router router, int shard, String address) {
     /** Whole records from this position on; none at the end. */
     public void history(long from, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);
+    }
+
+    /** Like {@link #history}, in a piece of about this size. From level V0_3 on. */
+    void history(long from, int maxBytes, Consumer<byte @Nullable []> then) {
+        fetch(out -> out.number(Export.HISTORY_PIECE).number(from).number(maxBytes), then);
+    }
+
+    /** Gives 0 if there is no answer. From level V0_3 on. */
+    void appliedIndex(LongConsumer then) {
+        fetch(out -> out.number(Export.APPLIED_INDEX), bytes -> then.accept(bytes == null ? 0 : new Decoder(bytes).number()));
     }
 
     /** Like {@link #history}, for a position that a client gave. */

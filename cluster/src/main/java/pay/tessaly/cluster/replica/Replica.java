@@ -34,6 +34,7 @@ final class Replica {
     private final Export export;
     private final HistoryRepair repair;
     private final Disposal disposal;
+    private final CopyBackoff backoff;
 
     /** Null while it is being loaded. */
     private @Nullable StateMachine stateMachine;
@@ -65,6 +66,7 @@ final class Replica {
         export = new Export(reactor, id, store, this::applyUpTo);
         repair = new HistoryRepair(reactor, shared.node(), id, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
+        backoff = new CopyBackoff(reactor, id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         renewTicket();
@@ -210,13 +212,15 @@ final class Replica {
     }
 
     void copyFrom(int replicaId) {
+        String address = reactor.view().placement().address(id, replicaId);
         if (running == null
                 && handoff == null
                 && stateMachine != null
                 && reactor.loop().nowMs() >= nextImportMs
+                && backoff.allowsCopyFrom(address)
                 && shared.imports().tryAcquire()) {
             holdsPermit = true;
-            startImport(reactor.view().placement().address(id, replicaId));
+            startImport(address);
         }
     }
 
@@ -229,6 +233,9 @@ final class Replica {
     private void onImported(@Nullable Snapshot snapshot) {
         endImport();
         copied = snapshot != null;
+        if (copied) {
+            backoff.onCopied();
+        }
         // A log that has the snapshot's entry may have later commits too, so it must not be thrown away.
         if (snapshot == null || store.log().has(snapshot.applied()) || (voter != null && voter.isLeader())) {
             return;

@@ -9,10 +9,6 @@ import pay.tessaly.simulation.world.World;
 
 /** Shoppers who wait for their checkouts to complete, and don't try again. */
 final class Checkouts {
-    private static final String ORDER = """
-            {"shopper": "u", "currency": "USD", "payment_method": "tok",
-             "legs": [{"seller": "s%d", "amount": 1000}, {"seller": "t%d", "amount": 1000}]}""";
-
     record Figures(long failed, long p99Ms) {}
 
     private final Timeline time;
@@ -23,7 +19,9 @@ final class Checkouts {
         time = world.time();
         time.repeat(meanGapMs, world::isFaulty, () -> {
             int number = sent++;
-            String order = ORDER.formatted(number % 100, number % 101);
+            String order = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok",
+             "legs": [{"seller": "s%d", "amount": 1000}, {"seller": "t%d", "amount": 1000}]}""".formatted(number % 100, number % 101);
             world.client().call(time.any(through), "PUT", "/v1/checkouts/c" + number + "?wait=5", order, replies::add);
         });
     }
