@@ -11,5 +11,5 @@ plant idle-peers-not-tested no-slow-node health/CpuCheck 'peer.cpuMs() > MARGIN_
 plant lag-blames-network no-slow-node health/NetworkProbe 'TURNS_AT_EACH_END = 3' 'TURNS_AT_EACH_END = 0'
 plant distance-is-a-fault no-slow-node health/NetworkProbe '? 0 : distanceMs' '? 0 : 0'
 # Copies by a slow follower.
-plant copies-in-a-loop slow-follower replica/CopyBackoff 'return !waits;' 'return true;'
-plant needed-copy-waits slow-follower replica/CopyBackoff 'after <= before' false
+plant copies-in-a-loop slow-follower replica/CopyBackoff 'WAIT_MS = 30_000' 'WAIT_MS = 0'
+plant needed-copy-waits slow-follower replica/CopyBackoff 'index > sourceIndex' true

@@ -11,13 +11,17 @@ import pay.tessaly.cluster.statemachine.Reactor;
 final class CopyBackoff {
     private static final long WAIT_MS = 30_000;
 
-    /** A shard that commits nothing for this long is idle, or is waiting for this replica. */
-    private static final long POLL_MS = 250;
+    /** A shard that isn't seen to commit for this long is idle, or is waiting for this replica. */
+    private static final long STALLED_MS = 1000;
+
+    private static final long POLL_MS = 200;
 
     private final Reactor reactor;
     private final int shard;
     private long waitUntilMs = Long.MIN_VALUE;
-    private boolean polling;
+    private long nextPollMs = Long.MIN_VALUE;
+    private long stalledAtMs;
+    private long sourceIndex;
 
     CopyBackoff(Reactor reactor, int shard) {
         this.reactor = reactor;
@@ -26,26 +30,29 @@ final class CopyBackoff {
 
     void onCopied() {
         waitUntilMs = reactor.loop().nowMs() + WAIT_MS;
+        stalledAtMs = Long.MAX_VALUE;
     }
 
-    /** It is asked again and again while the replica is behind. */
+    /** It is asked again and again while the replica is behind. Only answers prolong the wait, so a dead peer can't. */
     boolean allowsCopyFrom(String address) {
-        boolean waits = reactor.loop().nowMs() < waitUntilMs
-                && reactor.view().health().isImpaired()
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
-        if (waits && !polling) {
-            poll(new RemoteReplica(reactor.router(), shard, address));
+        long nowMs = reactor.loop().nowMs();
+        stalledAtMs = Math.min(stalledAtMs, nowMs + STALLED_MS);
+        if (nowMs >= Math.min(waitUntilMs, stalledAtMs)
+                || !reactor.view().health().isImpaired()
+                || !reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+            return true;
         }
-        return !waits;
+        if (nowMs >= nextPollMs) {
+            nextPollMs = nowMs + POLL_MS;
+            new RemoteReplica(reactor.router(), shard, address).appliedIndex(this::onSourceIndex);
+        }
+        return false;
     }
 
-    private void poll(RemoteReplica source) {
-        polling = true;
-        source.appliedIndex(before -> reactor.loop().schedule(POLL_MS, () -> source.appliedIndex(after -> {
-            polling = false;
-            if (after <= before) {
-                waitUntilMs = Long.MIN_VALUE;
-            }
-        })));
+    private void onSourceIndex(long index) {
+        if (index > sourceIndex) {
+            sourceIndex = index;
+            stalledAtMs = reactor.loop().nowMs() + STALLED_MS;
+        }
     }
 }
