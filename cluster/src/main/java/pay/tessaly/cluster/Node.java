@@ -92,7 +92,8 @@ public final class Node {
             inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
         }
         slowness = new SlownessChecks(host, self.zone(), view.health());
-        membership = new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
+        membership =
+                new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
         storage = new Storage(host.withLogWriter(slowness.logWriter()), config.logSegmentBytes(), self.name(), view);

@@ -1,11 +1,11 @@
 package pay.tessaly.cluster.directory;
 
-import pay.tessaly.cluster.health.Delays;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.health.Delays;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
@@ -24,7 +24,9 @@ sealed interface Gossip extends Encodable {
      * @param systemMs the system's time of day
      * @param checkedMs the time of day that the node goes by
      */
-    record Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays) implements Gossip {
+    record Pong(
+            long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays)
+            implements Gossip {
         static final long UNCHECKED = 0;
     }
 
@@ -64,7 +66,14 @@ sealed interface Gossip extends Encodable {
                         .flag(wantsAnswer);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
-            case Pong(long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays) -> {
+            case Pong(
+                    long version,
+                    long askedMs,
+                    long systemMs,
+                    long checkedMs,
+                    HealthReport health,
+                    String zone,
+                    Delays delays) -> {
                 health.write(out.number(7)
                         .number(version)
                         .number(askedMs)
@@ -85,7 +94,15 @@ sealed interface Gossip extends Encodable {
             case 4 -> new Found(Founding.read(in));
             case 5 -> new Changed(Change.read(in));
             case 6 -> new Ping(in.number(), in.number());
-            case 7 -> new Pong(in.number(), in.number(), in.number(), in.number(), HealthReport.read(in), in.text(), Delays.read(in));
+            case 7 ->
+                new Pong(
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        HealthReport.read(in),
+                        in.text(),
+                        Delays.read(in));
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
             default -> throw MalformedException.unknown("gossip", tag);
         };

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.directory;
 
-import pay.tessaly.cluster.health.SlownessChecks;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -14,6 +13,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.health.ClusterClock;
+import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Change;

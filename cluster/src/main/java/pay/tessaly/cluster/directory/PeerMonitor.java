@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.directory;
 
-import pay.tessaly.cluster.health.SlownessChecks;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.health.OutlierDetector;
+import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.host.Loop;
 
 /** Keeps the peers' last answers to this node's pings, and compares the node's clock, health and speed with them. */
@@ -52,7 +52,14 @@ final class PeerMonitor {
 
     Gossip.Pong answer(Gossip.Ping ping, long version) {
         long checkedMs = clock.isChecked() ? loop.wallMs() : Gossip.Pong.UNCHECKED;
-        return new Gossip.Pong(version, ping.askedMs(), clock.systemMs(), checkedMs, health.report(), slowness.zone(), slowness.delays());
+        return new Gossip.Pong(
+                version,
+                ping.askedMs(),
+                clock.systemMs(),
+                checkedMs,
+                health.report(),
+                slowness.zone(),
+                slowness.delays());
     }
 
     void hear(String from, Gossip.Pong pong, List<String> sample) {
@@ -69,7 +76,11 @@ final class PeerMonitor {
 
     void tick(List<String> sample) {
         compareClocks(sample);
-        slowness.update(sample.stream().map(byAddress::get).filter(Objects::nonNull).map(Heard::peer).toList());
+        slowness.update(sample.stream()
+                .map(byAddress::get)
+                .filter(Objects::nonNull)
+                .map(Heard::peer)
+                .toList());
         outliers.update(answersOf(sample).map(Gossip.Pong::health).toList(), loop.nowMs());
     }
 

@@ -50,7 +50,7 @@ final class CpuProbe {
     private final List<Loop> loops;
     private final Mean waits = new Mean();
     private final Mean loadedWaits = new Mean();
-    
+
     /** Only the first loop uses it. */
     private long firstLoopLagMs;
 

@@ -29,7 +29,8 @@ final class NetworkProbe {
         for (SlownessChecks.Peer peer : peers) {
             long shortestMs = shortestByAddress.merge(peer.address(), peer.roundTripMs(), Math::min);
             long distanceMs = hasNeighbour ? Math.min(shortestMs, MAX_DISTANCE_MS) : shortestMs;
-            long inTransitMs = peer.roundTripMs() - TURNS_AT_EACH_END * (lagMs + peer.delays().lagMs());
+            long inTransitMs = peer.roundTripMs()
+                    - TURNS_AT_EACH_END * (lagMs + peer.delays().lagMs());
             leastMs = Math.min(leastMs, inTransitMs - (peer.zone().equals(zone) ? 0 : distanceMs));
         }
         return Math.max(0, leastMs);

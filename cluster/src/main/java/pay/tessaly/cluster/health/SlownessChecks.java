@@ -32,12 +32,17 @@ public final class SlownessChecks {
         cpuProbe = new CpuProbe(host.loops());
         networkProbe = new NetworkProbe(zone);
         disk = new DelayCheck(
-                health, "slow_disk", DISK_MARGIN_MS, 0, "this node's disk is slow: a synced write takes %d ms, and %d on its peers");
+                health,
+                "slow_disk",
+                DISK_MARGIN_MS,
+                0,
+                "this node's disk is slow: a synced write takes %d ms, and %d on its peers");
         cpu = new CpuCheck(cpuProbe, health);
         network = new DelayCheck(
                 health,
                 "slow_network",
-NETWORK_MARGIN_MS, 0,
+                NETWORK_MARGIN_MS,
+                0,
                 "this node's network is slow: it adds %d ms to a round trip, and %d on its peers");
     }
 
@@ -63,6 +68,8 @@ NETWORK_MARGIN_MS, 0,
         List<Delays> delays = peers.stream().map(Peer::delays).toList();
         disk.update(diskProbe.takeMs(), delays.stream().mapToLong(Delays::diskMs));
         cpu.update(delays, loop.nowMs());
-        network.update(networkProbe.ownDelayMs(peers, cpuProbe.lagMs()), delays.stream().mapToLong(Delays::networkMs));
+        network.update(
+                networkProbe.ownDelayMs(peers, cpuProbe.lagMs()),
+                delays.stream().mapToLong(Delays::networkMs));
     }
 }

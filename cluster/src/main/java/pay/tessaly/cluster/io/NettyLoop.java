@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.io;
 
+import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;

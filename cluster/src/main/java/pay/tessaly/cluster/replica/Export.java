@@ -83,7 +83,8 @@ final class Export {
     private void serve(int type, Decoder request, StateMachine stateMachine, Consumer<Answer> reply) {
         switch (type) {
             case LINEAGE -> reply.accept(Answer.ok(store.log().lineage()));
-            case APPLIED_INDEX -> reply.accept(Answer.ok(out -> out.number(store.log().applied().index())));
+            case APPLIED_INDEX ->
+                reply.accept(Answer.ok(out -> out.number(store.log().applied().index())));
             case COMMITTED -> {
                 onCommitted.accept(LogPosition.read(request));
                 reply.accept(new Answer.Ok(new byte[0]));

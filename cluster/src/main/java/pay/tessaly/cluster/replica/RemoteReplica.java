@@ -26,7 +26,9 @@ public record RemoteReplica(Router router, int shard, String address) {
 
     /** Gives 0 if there is no answer. From level V0_3 on. */
     void appliedIndex(LongConsumer then) {
-        fetch(out -> out.number(Export.APPLIED_INDEX), bytes -> then.accept(bytes == null ? 0 : new Decoder(bytes).number()));
+        fetch(
+                out -> out.number(Export.APPLIED_INDEX),
+                bytes -> then.accept(bytes == null ? 0 : new Decoder(bytes).number()));
     }
 
     /** Like {@link #history}, for a position that a client gave. */

@@ -67,6 +67,7 @@ public final class EarlyResends implements Scenario {
         steps.startAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
         submit("covering", "d", "");
+        awaitPreferredLeaders();
         client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200"));
         resendUntilThePayoutIsBooked();
         // A payout run that is made again uses its id for whatever the balance is by then.
@@ -96,6 +97,18 @@ public final class EarlyResends implements Scenario {
         expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
         world.time().passMs(RESEND_MS);
         expect(client.await("GET", PENDING_PAYOUT, ""), "reason", "declined");
+    }
+
+    /** A later leader can't tell another's operation from one that its predecessor made, and leaves it to an operator. */
+    private void awaitPreferredLeaders() {
+        Violation.unless(
+                world.time()
+                        .passUntil(
+                                () -> world.placement().orElseThrow().shards().stream()
+                                        .allMatch(shard -> world.machine(shard.node(shard.preferred()))
+                                                .leads(shard.id())),
+                                PATIENCE_MS),
+                "the leaders never settled");
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {

@@ -63,11 +63,15 @@ public final class NoSlowNode implements Scenario {
     private void begin() {
         long amountMs = time.between(30, 200);
         switch (trouble) {
-            case ALL_DISKS -> world.machines().forEach(machine -> time.afterMs(time.between(1, 1000), () -> machine.delayLogWrites(amountMs)));
-            case ALL_CPUS -> world.machines().forEach(machine -> {
-                machine.chargeForMessages(_ -> 600);
-                machine.stretchCpu(5);
-            });
+            case ALL_DISKS ->
+                world.machines()
+                        .forEach(
+                                machine -> time.afterMs(time.between(1, 1000), () -> machine.delayLogWrites(amountMs)));
+            case ALL_CPUS ->
+                world.machines().forEach(machine -> {
+                    machine.chargeForMessages(_ -> 600);
+                    machine.stretchCpu(5);
+                });
             case ALL_FAR_APART -> world.wires().setDistance((_, _) -> amountMs);
             case ALL_OVERLOADED -> world.machines().forEach(NoSlowNode::overload);
             case ONE_OVERLOADED -> overload(one);

@@ -70,7 +70,9 @@ public final class SlowNode implements Scenario {
         victim = world.machine(led.node(led.preferred()));
         zoneDistanceMs = time.any(List.of(0, 0, 15));
         world.wires().setDistance(this::distanceMs);
-        long messageUs = fault == Fault.CPU_SHARED ? SATURATING_MESSAGE_US * world.shape().nodes() / 3 : MESSAGE_US;
+        long messageUs = fault == Fault.CPU_SHARED
+                ? SATURATING_MESSAGE_US * world.shape().nodes() / 3
+                : MESSAGE_US;
         world.machines().forEach(machine -> machine.chargeForMessages(_ -> messageUs));
         checkouts = new Checkouts(world, others(), 20);
         faultAtMs = time.nowMs() + WARM_UP_MS + HEALTHY_MS;
@@ -135,11 +137,28 @@ public final class SlowNode implements Scenario {
 
     private void expectShown() {
         String check = "slow_" + fault.word.toLowerCase(Locale.ROOT);
-        world.client().call(victim, "GET", "/metrics", "", reply -> Violation.unless(
-                reply.body().asString().contains("tpay_health_check_failing{check=\"" + check + "\"} 1"),
-                "the metrics don't show %s", check));
-        world.client().insist("GET", "/v1/cluster", "", reply -> Violation.unless(
-                reply.body().findValuesAsString("check").contains(check), "the status doesn't show %s: %s", check, reply));
+        world.client()
+                .call(
+                        victim,
+                        "GET",
+                        "/metrics",
+                        "",
+                        reply -> Violation.unless(
+                                reply.body()
+                                        .asString()
+                                        .contains("tpay_health_check_failing{check=\"" + check + "\"} 1"),
+                                "the metrics don't show %s",
+                                check));
+        world.client()
+                .insist(
+                        "GET",
+                        "/v1/cluster",
+                        "",
+                        reply -> Violation.unless(
+                                reply.body().findValuesAsString("check").contains(check),
+                                "the status doesn't show %s: %s",
+                                check,
+                                reply));
     }
 
     @Override
@@ -161,7 +180,11 @@ public final class SlowNode implements Scenario {
         count("healthy p99 in ms", healthy.p99Ms());
         count("later p99 in ms", slow.p99Ms());
         Violation.unless(
-                slow.failed() == 0 && slow.p99Ms() <= 2 * healthy.p99Ms(), "%s turned %s into %s", fault, healthy, slow);
+                slow.failed() == 0 && slow.p99Ms() <= 2 * healthy.p99Ms(),
+                "%s turned %s into %s",
+                fault,
+                healthy,
+                slow);
     }
 
     private void count(String what, long amount) {

@@ -15,9 +15,17 @@ public final class SlownessSuites {
     public static Stream<Listed> all() {
         return Stream.of(
                 new Listed(
-                        new Suite("slow-node", SlowNode::shape, world -> List.of(new SlowNode(world), new ReplicasAgree(world))),
+                        new Suite(
+                                "slow-node",
+                                SlowNode::shape,
+                                world -> List.of(new SlowNode(world), new ReplicasAgree(world))),
                         4),
-                new Listed(new Suite("slow-follower", SlowFollower::shape, world -> List.of(new SlowFollower(world), new ReplicasAgree(world))), 3),
+                new Listed(
+                        new Suite(
+                                "slow-follower",
+                                SlowFollower::shape,
+                                world -> List.of(new SlowFollower(world), new ReplicasAgree(world))),
+                        3),
                 new Listed(new Suite("no-slow-node", NoSlowNode::shape, world -> List.of(new NoSlowNode(world))), 12));
     }
 }

@@ -1,10 +1,10 @@
 package pay.tessaly.simulation.world;
 
-import java.util.function.ToLongBiFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 
 /** The network between nodes. */

@@ -59,7 +59,8 @@ class RetiredCallbackSecretTest {
         rotate(0);
         world.machine("n2").start();
         List<Integer> statuses = new ArrayList<>();
-        while (statuses.size() < 1000 && !statuses.contains(401)) {
+        long deadlineMs = time.nowMs() + 5000;
+        while (time.nowMs() < deadlineMs && !statuses.contains(401)) {
             statuses.add(callBack("n2", RETIRED));
         }
         assertThat(statuses).containsOnly(503, 401);
