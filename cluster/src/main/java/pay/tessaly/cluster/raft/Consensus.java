@@ -1,9 +1,11 @@
 package pay.tessaly.cluster.raft;
 
-import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -19,7 +21,6 @@ import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,8 +37,8 @@ import pay.tessaly.cluster.store.ShardLog;
  * One replica's part in its Raft group.
  *
  * <p>The disk never blocks the loop. Instead, nothing that vouches for the log leaves before the log is durable, and a
- * leader hears an acknowledgement only once its own copy is durable too. So a leader writes while its followers do,
- * and a commit still means two synced copies.
+ * leader hears an acknowledgement only once a second copy is durable too: see {@link HeldAcks}. So a leader writes while
+ * its followers do, and a commit still means two synced copies.
  */
 public final class Consensus {
     static final long HEARTBEAT_TIMEOUT_MS = 800;
@@ -51,7 +52,17 @@ public final class Consensus {
     /** A replica that lacks no more than this is current. */
     public static final int MAX_LAG_ENTRIES = 4;
 
+    /** An append has room for this many entries, however large. */
     public static final int ENTRIES_AN_APPEND = 32;
+
+    /** A follower that answers gets more while they are small, so that a distant one keeps up with quick rounds. */
+    private static final int MAX_ENTRIES_AN_APPEND = 512;
+
+    private static final int MAX_APPEND_BYTES = 1 << 20;
+
+    /** A follower that has been silent for longer gets only what the library sends, which is paced. */
+    private static final long ANSWERING_MS = 250;
+
     private static final byte[] NO_COMMANDS = {};
     private static final int TRIM_EVERY_ENTRIES = 2048;
 
@@ -88,9 +99,14 @@ public final class Consensus {
     private final Followers followers;
     private final ElectionTimer elections;
     private final Patience patience;
+    private final HeldAcks acks;
+    private final Confirmations confirmations = new Confirmations();
+    private final List<AppendPipeline> pipelines =
+            ReplicaId.ALL.stream().map(_ -> new AppendPipeline()).toList();
     private LogPosition inherited = LogPosition.EMPTY;
     private boolean isTakingAnswer;
-    private long appendedMs;
+    private boolean isFailing;
+    private long failingSinceMs;
     private long followedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
 
@@ -101,12 +117,12 @@ public final class Consensus {
         this.log = log;
         this.owner = owner;
         startedMs = loop.nowMs();
-        appendedMs = startedMs;
         followedMs = startedMs;
         elections = new ElectionTimer(replicaId, loop, log);
         patience = new Patience(loop, this::vouchForFollowers);
         tasks = new Tasks(loop, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
         followers = new Followers(replicaId);
+        acks = new HeldAcks(replicaId, loop, log, () -> others().allMatch(owner::counts));
         kept = new KeptBatches(log.segmentBytes());
         LogAdapter store = new LogAdapter(log);
         Callbacks callbacks = new Callbacks();
@@ -138,7 +154,7 @@ public final class Consensus {
                 .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
                 .setLeaderElectionTimeoutMillis(ElectionTimer.TIMEOUT_MS * Tasks.SPEED_UP)
                 .setMaxPendingLogEntryCount(1000)
-                .setAppendEntriesRequestBatchSize(ENTRIES_AN_APPEND)
+                .setAppendEntriesRequestBatchSize(MAX_ENTRIES_AN_APPEND)
                 .setCommitCountToTakeSnapshot(trimEvery)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(3600)
@@ -189,15 +205,50 @@ public final class Consensus {
         return inherited;
     }
 
-    /** The batch is applied in this term, or the leader changes. The caller has at most one in flight. */
-    public void replicate(byte[] batch) {
-        patience.onProposed();
+    /**
+     * The batch is applied in this term, after those before it, or the leader changes.
+     *
+     * @param ahead whether it goes at once even to a follower that has yet to answer the last
+     */
+    public void replicate(byte[] batch, boolean ahead) {
+        LogPosition previous = log.last();
+        if (previous.equals(log.applied())) {
+            patience.onProposed();
+        }
         node.replicate(new KeptBatches.Payload(batch));
+        if (log.last().equals(previous)) {
+            return;
+        }
+        acks.onWritten();
+        if (ahead) {
+            // The library counts its own copy only from when it has sent the entry itself, which it may now never do.
+            tasks.execute(new FlushTask((RaftNodeImpl) node));
+            List<LogEntry> entry = List.of(RaftCodec.entry(new LogItem(log.last(), batch)));
+            for (int follower = 0; follower < Shard.REPLICAS; follower++) {
+                if (appendAfter(previous, entry, follower)) {
+                    pipelines.get(follower).onSentAhead(log.last());
+                }
+            }
+        }
     }
 
     /** Runs the task once a majority has confirmed this leader, or never. */
     public void confirm(Runnable task) {
-        node.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        confirmations.add(() -> guarded(task));
+        for (int follower = 0; follower < Shard.REPLICAS; follower++) {
+            appendAfter(log.last(), List.of(), follower);
+        }
+    }
+
+    /** Sends an append of our own, if the follower can be expected to take it. */
+    private boolean appendAfter(LogPosition previous, List<LogEntry> entries, int follower) {
+        boolean fits = pipelines.get(follower).hasSentUpTo(previous)
+                && followers.silentForMs(follower, loop.nowMs()) < ANSWERING_MS
+                && owner.counts(follower);
+        if (fits) {
+            transmit(follower, RaftCodec.append(self, log.term(), previous, log.applied().index(), entries));
+        }
+        return fits;
     }
 
     /**
@@ -209,7 +260,7 @@ public final class Consensus {
         node.transferLeadership(ReplicaId.ALL.get(successor))
                 .whenComplete((_, _) -> loop.schedule(patience.extraMs(), () -> {
                     if (isLeader() && log.term() == term) {
-                        replicate(NO_COMMANDS);
+                        replicate(NO_COMMANDS, false);
                     }
                 }));
     }
@@ -226,14 +277,13 @@ public final class Consensus {
                 leaderCommitIndex = request.getTerm() >= log.term() ? request.getCommitIndex() : leaderCommitIndex;
                 node.handle(request);
             }
-            case AppendEntriesSuccessResponse response -> log.whenDurable(() -> onAppended(from, response));
-            case AppendEntriesFailureResponse response -> {
-                followers.answered(from, loop.nowMs());
-                // The library would take it as a confirmation of its leader.
-                if (owner.counts(from) || response.getTerm() > log.term()) {
-                    node.handle(response);
+            case AppendEntriesSuccessResponse response -> {
+                if (leadsIn(response.getTerm())) {
+                    acks.offer(from, response.getLastLogIndex(), () -> onAppended(from, response));
+                    onAnswer(from, response.getTerm(), response.getQuerySequenceNumber());
                 }
             }
+            case AppendEntriesFailureResponse response -> onNotAppended(from, response);
             case InstallSnapshotRequest request -> onSnapshot(from, request);
             case PreVoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
@@ -293,12 +343,37 @@ public final class Consensus {
         if (!owner.counts(from)) {
             return;
         }
-        if (response.getTerm() == log.term()) {
-            followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
-        }
+        followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
         isTakingAnswer = true;
-        node.handle(response);
+        node.handle(pipelines.get(from).onAppended(response));
+        // After an answer that tells it nothing new, the library would leave the rest for its next heartbeat.
+        if (isLeader() && response.getLastLogIndex() < log.last().index()) {
+            tasks.execute(() -> ((RaftNodeImpl) node).sendAppendEntriesRequest(response.getSender()));
+        }
         isTakingAnswer = false;
+    }
+
+    private void onNotAppended(int from, AppendEntriesFailureResponse response) {
+        followers.answered(from, loop.nowMs());
+        AppendEntriesRequest withheld = pipelines.get(from).reset();
+        // The library would take it as a sign that it still has a majority.
+        if (owner.counts(from) || response.getTerm() > log.term()) {
+            node.handle(response);
+        }
+        if (withheld != null && leadsIn(withheld.getTerm())) {
+            sendAppend(from, withheld);
+        }
+        onAnswer(from, response.getTerm(), response.getQuerySequenceNumber());
+    }
+
+    private void onAnswer(int from, int term, long confirmation) {
+        if (leadsIn(term) && owner.counts(from)) {
+            confirmations.onAnswer(confirmation);
+        }
+    }
+
+    private boolean leadsIn(int term) {
+        return term == log.term() && isLeader();
     }
 
     /** The library takes the request as a heartbeat, and commits up to it if the log matches. The answer is ours. */
@@ -325,9 +400,12 @@ public final class Consensus {
             return;
         }
         if (leader() != Shard.NO_REPLICA_ID) {
-            appendedMs = loop.nowMs();
+            isFailing = false;
             followers.startListening(loop.nowMs());
         }
+        acks.reset();
+        confirmations.clear();
+        pipelines.forEach(AppendPipeline::reset);
         if (isLeader()) {
             patience.onElected(elections.tookMs());
         } else {
@@ -338,27 +416,13 @@ public final class Consensus {
     }
 
     private void send(int to, RaftMessage message) {
-        Runnable send = () -> {
-            if (!tasks.isStopped()) {
-                owner.send(to, out -> RaftCodec.write(message, out));
-            }
-        };
+        Runnable send = () -> transmit(to, message);
         switch (message) {
-            // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
-            case AppendEntriesRequest request
-            when !request.getLogEntries().isEmpty() && !owner.counts(to) -> send(to, RaftCodec.withoutEntries(request));
-            case AppendEntriesRequest request
-            when needsReleased(request) ->
-                send(
-                        to,
-                        RaftCodec.snapshot(
-                                self,
-                                request.getTerm(),
-                                kept.lastReleased(),
-                                request.getQuerySequenceNumber(),
-                                request.getFlowControlSequenceNumber()));
-            case AppendEntriesRequest request when onlyTellsOfCommit(request) -> {}
-            case AppendEntriesRequest _, InstallSnapshotRequest _ -> send.run();
+            case AppendEntriesRequest request -> sendAppend(to, request);
+            case InstallSnapshotRequest _ -> {
+                pipelines.get(to).reset();
+                send.run();
+            }
             case InstallSnapshotResponse _ -> {}
             case PreVoteRequest _ when !elections.isMyTurn(owner.succession()) -> {}
             case PreVoteResponse response
@@ -377,12 +441,35 @@ public final class Consensus {
             default -> log.whenDurable(send);
         }
         if (message instanceof AppendEntriesSuccessResponse) {
-            appendedMs = loop.nowMs();
-        } else if (message instanceof AppendEntriesFailureResponse
-                && to == leader()
-                && loop.nowMs() - appendedMs > MAX_FAILING_MS) {
-            // This also covers a wiped follower, whose old match index the library never lowers.
-            owner.fellBehind(to);
+            isFailing = false;
+        } else if (message instanceof AppendEntriesFailureResponse && to == leader()) {
+            failingSinceMs = isFailing ? failingSinceMs : loop.nowMs();
+            isFailing = true;
+            if (loop.nowMs() - failingSinceMs > MAX_FAILING_MS) {
+                // This also covers a wiped follower, whose old match index the library never lowers.
+                owner.fellBehind(to);
+            }
+        }
+    }
+
+    private void sendAppend(int to, AppendEntriesRequest request) {
+        if (!request.getLogEntries().isEmpty() && !owner.counts(to)) {
+            // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
+            transmit(to, RaftCodec.shortened(request, 0, 0));
+        } else if (needsReleased(request)) {
+            send(to, RaftCodec.snapshot(self, request.getTerm(), kept.lastReleased(), 0, request.getFlowControlSequenceNumber()));
+        } else {
+            boolean isAbout = followers.silentForMs(to, loop.nowMs()) < HEARTBEAT_TIMEOUT_MS;
+            AppendEntriesRequest fitting = RaftCodec.shortened(request, ENTRIES_AN_APPEND, isAbout ? MAX_APPEND_BYTES : 0);
+            if (pipelines.get(to).admit(fitting, isTakingAnswer) && !onlyTellsOfCommit(fitting)) {
+                transmit(to, fitting);
+            }
+        }
+    }
+
+    private void transmit(int to, RaftMessage message) {
+        if (!tasks.isStopped()) {
+            owner.send(to, out -> RaftCodec.write(message, confirmations.newest(), out));
         }
     }
 
@@ -439,10 +526,7 @@ public final class Consensus {
 
         @Override
         public Object runOperation(long index, Object operation) {
-            guarded(
-                    operation instanceof Runnable confirmed
-                            ? confirmed
-                            : () -> applyNext(index, (KeptBatches.Payload) operation));
+            guarded(() -> applyNext(index, (KeptBatches.Payload) operation));
             return operation;
         }
 

@@ -46,7 +46,8 @@ final class RaftCodec {
 
     private RaftCodec() {}
 
-    static void write(RaftMessage message, Encoder out) {
+    /** @param confirmation the number that a leader's request bears: see {@link Confirmations} */
+    static void write(RaftMessage message, long confirmation, Encoder out) {
         out.number(message.getTerm());
         switch (message) {
             case AppendEntriesRequest m ->
@@ -54,7 +55,7 @@ final class RaftCodec {
                         .number(m.getPreviousLogTerm())
                         .number(m.getPreviousLogIndex())
                         .number(m.getCommitIndex())
-                        .number(m.getQuerySequenceNumber())
+                        .number(confirmation)
                         .number(m.getFlowControlSequenceNumber())
                         .list(m.getLogEntries(), (entry, to) -> item(entry).write(to));
             case AppendEntriesSuccessResponse m ->
@@ -71,7 +72,7 @@ final class RaftCodec {
                 out.number(SNAPSHOT)
                         .number(m.getSnapshotTerm())
                         .number(m.getSnapshotIndex())
-                        .number(m.getQuerySequenceNumber())
+                        .number(confirmation)
                         .number(m.getFlowControlSequenceNumber());
             case PreVoteRequest m ->
                 out.number(PRE_VOTE).number(m.getLastLogTerm()).number(m.getLastLogIndex());
@@ -158,8 +159,38 @@ final class RaftCodec {
                 .build();
     }
 
-    /** The same request as a bare heartbeat. */
-    static RaftMessage withoutEntries(AppendEntriesRequest request) {
+    /** An append that the library knows nothing of. Its answer matches none of the library's requests. */
+    static AppendEntriesRequest append(
+            RaftEndpoint from, int term, LogPosition previous, long commitIndex, List<LogEntry> entries) {
+        return MODELS.createAppendEntriesRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setPreviousLogTerm(previous.term())
+                .setPreviousLogIndex(previous.index())
+                .setCommitIndex(commitIndex)
+                .setLogEntries(entries)
+                .build();
+    }
+
+    /** Where the log of a follower that takes this request ends. */
+    static LogPosition end(AppendEntriesRequest request) {
+        List<LogEntry> entries = request.getLogEntries();
+        return entries.isEmpty()
+                ? new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex())
+                : new LogPosition(entries.getLast().getTerm(), entries.getLast().getIndex());
+    }
+
+    /** The same request with its first entries: at least so many, and more while they fit in these bytes. */
+    static AppendEntriesRequest shortened(AppendEntriesRequest request, int least, long mostBytes) {
+        List<LogEntry> entries = request.getLogEntries();
+        if (entries.size() <= least) {
+            return request;
+        }
+        int count = 0;
+        for (long bytes = 0; count < entries.size() && (count < least || bytes < mostBytes); count++) {
+            bytes += item(entries.get(count)).batch().length;
+        }
         return MODELS.createAppendEntriesRequestBuilder()
                 .setGroupId(GROUP)
                 .setSender(request.getSender())
@@ -169,7 +200,7 @@ final class RaftCodec {
                 .setCommitIndex(request.getCommitIndex())
                 .setQuerySequenceNumber(request.getQuerySequenceNumber())
                 .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
-                .setLogEntries(List.of())
+                .setLogEntries(entries.subList(0, count))
                 .build();
     }
 
@@ -178,7 +209,7 @@ final class RaftCodec {
         return notAppended(from, term, 0, -1, -1);
     }
 
-    static RaftMessage appended(RaftEndpoint from, int term, long lastIndex, long query, long flow) {
+    static AppendEntriesSuccessResponse appended(RaftEndpoint from, int term, long lastIndex, long query, long flow) {
         return MODELS.createAppendEntriesSuccessResponseBuilder()
                 .setGroupId(GROUP)
                 .setSender(from)

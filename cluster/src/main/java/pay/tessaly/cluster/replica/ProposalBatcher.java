@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,22 +9,28 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Malformed;
+import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.Storage;
 
 /**
- * One spell as a shard's leader. It keeps one round in flight: a batch of commands or, if there are none, a bare
- * confirmation. Whatever arrives meanwhile joins the next, so batches grow with the load. A round also serves the
- * reads that came before it, and renews the lease from the moment it was sent.
+ * One spell as a shard's leader. It works in rounds: a batch of commands or, if there are none, a bare confirmation.
+ * Whatever arrives before {@link RoundPacer} lets the next leave joins that, so batches grow with the load. A round also
+ * serves the reads that came before it, and renews the lease from the moment it was sent.
+ *
+ * <p>A confirmation may finish before an earlier batch. Its reads miss nothing by that, since a write is applied here before
+ * it is acknowledged.
  */
 final class ProposalBatcher implements Leader {
     private static final int MAX_QUEUED_BATCHES = 64;
@@ -39,16 +43,19 @@ final class ProposalBatcher implements Leader {
     private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
 
     private final Loop loop;
+    private final View view;
+    private final RoundPacer pacer;
     private final Consensus consensus;
     private final Storage storage;
     private final Executor guard;
     private final Encodable machine;
     private final LeaderRole leaderRole;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private final ArrayDeque<Round> committing = new ArrayDeque<>();
+    private final ArrayDeque<Round> confirming = new ArrayDeque<>();
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
     private List<Read> reads = new ArrayList<>();
-    private @Nullable Round inFlight;
     private @Nullable QuorumMark nextMark;
     private boolean marking;
     private long confirmedMs;
@@ -56,16 +63,19 @@ final class ProposalBatcher implements Leader {
     private int calls;
     private boolean busy;
     private boolean sendDue;
+    private boolean timerSet;
     private boolean ended;
 
-    /** Runs when the round in flight ends, in place of the next. */
+    /** Runs when the rounds in flight have ended, in place of the next. */
     private @Nullable Runnable afterRound;
 
     /** @param guard runs tasks that may find the history damaged */
-    ProposalBatcher(Loop loop, Consensus consensus, Storage storage, StateMachine stateMachine, Executor guard) {
+    ProposalBatcher(Reactor reactor, Consensus consensus, Storage storage, StateMachine stateMachine, Executor guard) {
         this.guard = guard;
         machine = stateMachine;
-        this.loop = loop;
+        loop = reactor.loop();
+        view = reactor.view();
+        pacer = new RoundPacer(loop.nowMs());
         this.consensus = consensus;
         this.storage = storage;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;
@@ -124,55 +134,101 @@ final class ProposalBatcher implements Leader {
 
     /** Waits for the end of the loop's turn, so that all that the turn brings goes together. */
     private void sendSoon() {
-        if (!sendDue && inFlight == null) {
+        if (!sendDue && (inFlight() == 0 || (pacer.overlaps() && !timerSet))) {
             sendDue = true;
             loop.execute(this::send);
         }
     }
 
+    private int inFlight() {
+        return committing.size() + confirming.size();
+    }
+
     private void send() {
         sendDue = false;
-        if (ended || inFlight != null) {
+        if (ended) {
             return;
         }
-        if (afterRound != null) {
+        if (inFlight() > 0) {
+            overlap();
+        } else if (afterRound != null) {
             afterRound.run();
         } else if (nextMark != null) {
             byte[] entry = nextMark.toEntry();
             nextMark = null;
-            inFlight = new Round(loop.nowMs(), null, List.of());
-            consensus.replicate(entry);
-        } else if (!batches.isEmpty() || !reads.isEmpty() || loop.nowMs() - confirmedMs > Consensus.LEASE_MS / 3) {
-            Batch batch = batches.poll();
-            inFlight = new Round(loop.nowMs(), batch, reads);
-            reads = new ArrayList<>();
-            if (batch == null) {
-                consensus.confirm(() -> guard.execute(this::finishRound));
-            } else {
-                consensus.replicate(batch.seal(loop.wallMs()));
-            }
+            committing.add(new Round(loop.nowMs(), null, List.of()));
+            consensus.replicate(entry, false);
+        } else if (hasWork() || loop.nowMs() - confirmedMs > Consensus.LEASE_MS / 3) {
+            startRound();
         }
     }
 
-    /** While a spell lasts, the only entries that commit are its own. */
+    /** A mark changes who counts, and a hand-over needs a log that is all committed, so each has the log to itself. */
+    private void overlap() {
+        if (!hasWork() || marking || afterRound != null || !mayOverlap()) {
+            return;
+        }
+        long waitMs = pacer.waitMs(inFlight(), loop.nowMs());
+        if (waitMs == 0) {
+            startRound();
+        } else if (waitMs != RoundPacer.NEVER && !timerSet) {
+            timerSet = true;
+            loop.schedule(waitMs, () -> {
+                timerSet = false;
+                sendSoon();
+            });
+        }
+    }
+
+    /** An older follower takes a gap among the appends after a silence as a reason to copy the state. */
+    private boolean mayOverlap() {
+        return pacer.overlaps() && view.placement().featureLevel().atLeast(FeatureLevel.V0_3);
+    }
+
+    private boolean hasWork() {
+        return !batches.isEmpty() || !reads.isEmpty();
+    }
+
+    private void startRound() {
+        Batch batch = batches.poll();
+        Round round = new Round(loop.nowMs(), batch, reads);
+        reads = new ArrayList<>();
+        pacer.onSent(round.sentMs);
+        if (batch == null) {
+            confirming.add(round);
+            consensus.confirm(() -> guard.execute(() -> finish(confirming)));
+        } else {
+            committing.add(round);
+            consensus.replicate(batch.seal(loop.wallMs()), mayOverlap());
+        }
+        if (!batches.isEmpty()) {
+            sendSoon();
+        }
+    }
+
+    /** While a spell lasts, the only entries that commit are its own, in the order of their rounds. */
     void apply(LogItem item, StateMachine stateMachine) {
-        Round round = requireNonNull(inFlight);
-        confirmedMs = round.sentMs;
+        Round round = committing.element();
+        renewLease(round);
         if (round.batch == null) {
             marking = false;
         } else {
             Batch.apply(item.batch(), stateMachine, round.batch);
         }
-        finishRound();
+        finish(committing);
     }
 
-    private void finishRound() {
+    private void renewLease(Round round) {
+        confirmedMs = Math.max(confirmedMs, round.sentMs);
+    }
+
+    private void finish(ArrayDeque<Round> rounds) {
         if (ended) {
             return;
         }
-        Round round = requireNonNull(inFlight);
-        confirmedMs = round.sentMs;
-        inFlight = null;
+        Round round = rounds.remove();
+        renewLease(round);
+        pacer.onFinished(round.sentMs, loop.nowMs());
         sendSoon();
         for (Read read : round.reads) {
             try {
@@ -208,12 +264,13 @@ final class ProposalBatcher implements Leader {
         ended = true;
         leaderRole.end();
         Answer elsewhere = new Answer.NotLeader(nextLeader);
-        if (inFlight != null) {
-            reads.addAll(inFlight.reads);
-            if (inFlight.batch != null) {
-                inFlight.batch.answerAll(new Answer.Unknown());
+        for (Round round : committing) {
+            reads.addAll(round.reads);
+            if (round.batch != null) {
+                round.batch.answerAll(new Answer.Unknown());
             }
         }
+        confirming.forEach(round -> reads.addAll(round.reads));
         batches.forEach(batch -> batch.answerAll(elsewhere));
         reads.forEach(read -> read.reply.accept(elsewhere));
     }
@@ -225,7 +282,8 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public long backlogMs() {
-        Batch oldest = inFlight != null && inFlight.batch != null ? inFlight.batch : batches.peek();
+        Round first = committing.peek();
+        Batch oldest = first != null && first.batch != null ? first.batch : batches.peek();
         return oldest == null ? 0 : loop.nowMs() - oldest.startedMs;
     }
 

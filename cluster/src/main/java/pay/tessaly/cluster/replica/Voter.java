@@ -308,7 +308,7 @@ final class Voter implements Consensus.Owner {
             if (isLeader() && committed.position().term() == log.term()) {
                 handOver.postponeHandBack();
                 batcher = new ProposalBatcher(
-                        reactor.loop(), requireNonNull(consensus), shared.storage(), current, replica::guarded);
+                        reactor, requireNonNull(consensus), shared.storage(), current, replica::guarded);
                 replica.publish();
             }
         });

@@ -164,6 +164,15 @@ public final class ShardLog {
         held.add(new Held(writtenUpTo, task));
     }
 
+    /** Where the last change ends in the write-ahead log. */
+    public long walPosition() {
+        return writtenUpTo;
+    }
+
+    public boolean isDurable(long walPosition) {
+        return wal.isDurable(walPosition);
+    }
+
     private void release() {
         while (!held.isEmpty() && wal.isDurable(held.getFirst().position)) {
             held.remove().task.run();

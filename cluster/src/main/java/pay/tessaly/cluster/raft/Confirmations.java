@@ -1,0 +1,36 @@
+package pay.tessaly.cluster.raft;
+
+import java.util.ArrayDeque;
+
+/**
+ * Proves to a leader that it still led at some moment, with no clock: Raft's read index. The library's own allows one at a
+ * time, and only between appends.
+ *
+ * <p>Each task takes the next number. Every append bears the newest number as it leaves, and its answer repeats it. An
+ * answer in the leader's term with a task's number, or a later one, was therefore given after the task came, by a follower
+ * that had voted in no later term. With the leader that is a majority, so nobody else had been elected.
+ */
+final class Confirmations {
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private long newest;
+
+    void add(Runnable task) {
+        newest++;
+        waiting.add(task);
+    }
+
+    long newest() {
+        return newest;
+    }
+
+    /** The answer must be in this leader's term, and from a follower that counts. */
+    void onAnswer(long number) {
+        while (!waiting.isEmpty() && newest - waiting.size() < number) {
+            waiting.remove().run();
+        }
+    }
+
+    void clear() {
+        waiting.clear();
+    }
+}
