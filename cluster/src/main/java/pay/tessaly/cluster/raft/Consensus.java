@@ -41,7 +41,7 @@ import pay.tessaly.cluster.store.ShardLog;
  * its followers do, and a commit still means two synced copies.
  */
 public final class Consensus {
-    static final long HEARTBEAT_TIMEOUT_MS = 800;
+    static final long HEARTBEAT_TIMEOUT_MS = 700;
 
     /** A follower helps elect nobody for the heartbeat timeout after it last heard its leader. The rest is slack. */
     public static final long LEASE_MS = 600;
@@ -120,7 +120,7 @@ public final class Consensus {
         followedMs = startedMs;
         elections = new ElectionTimer(replicaId, loop, log);
         patience = new Patience(loop, this::vouchForFollowers);
-        tasks = new Tasks(loop, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
+        tasks = new Tasks(loop, () -> loop.nowMs() - followedMs, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
         followers = new Followers(replicaId);
         acks = new HeldAcks(replicaId, loop, log, () -> others().allMatch(owner::counts));
         kept = new KeptBatches(log.segmentBytes());
@@ -285,8 +285,13 @@ public final class Consensus {
             }
             case AppendEntriesFailureResponse response -> onNotAppended(from, response);
             case InstallSnapshotRequest request -> onSnapshot(from, request);
-            case PreVoteRequest request ->
-                handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case PreVoteRequest request -> {
+                LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+                if (last.isBefore(log.last())) {
+                    elections.onRivalBehind(from);
+                }
+                handleIfMayElect(request, last);
+            }
             case VoteRequest request ->
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case TriggerLeaderElectionRequest _ when !owner.counts(replicaId) -> {}

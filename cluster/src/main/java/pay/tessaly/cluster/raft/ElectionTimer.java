@@ -27,6 +27,7 @@ final class ElectionTimer {
     private int term;
     private int termsWithoutCommit;
     private int lastLeader = Shard.NO_REPLICA_ID;
+    private int rivalBehind = Shard.NO_REPLICA_ID;
     private boolean hasLeader;
     private long leaderSeenMs;
     private int votedInTerm;
@@ -55,6 +56,7 @@ final class ElectionTimer {
         }
         if (leader != Shard.NO_REPLICA_ID) {
             lastLeader = leader;
+            rivalBehind = Shard.NO_REPLICA_ID;
             standsInTerm = 0;
         }
         // A candidate that can't win raises the term again and again. That mustn't put off the turns of those that can.
@@ -92,6 +94,11 @@ final class ElectionTimer {
         refused |= inTerm == standsInTerm;
     }
 
+    /** It can't get this replica's vote, so its turn isn't waited out. */
+    void onRivalBehind(int rival) {
+        rivalBehind = rival;
+    }
+
     boolean defersToCandidate() {
         return loop.nowMs() < deferUntilMs;
     }
@@ -99,7 +106,7 @@ final class ElectionTimer {
     boolean isMyTurn(List<Integer> succession) {
         long ahead = succession.stream()
                 .takeWhile(other -> other != replicaId)
-                .filter(other -> other != lastLeader)
+                .filter(other -> other != lastLeader && other != rivalBehind)
                 .count();
         return loop.nowMs() - leaderSeenMs >= ahead * TURN_MS;
     }

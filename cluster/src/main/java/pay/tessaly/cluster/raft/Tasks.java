@@ -1,7 +1,9 @@
 package pay.tessaly.cluster.raft;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -9,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Loop;
 
 /** Runs MicroRaft's tasks on a loop, with a clock ten times as fast, because its heartbeats are set in whole seconds. */
@@ -18,7 +21,13 @@ final class Tasks extends Clock implements RaftNodeExecutor {
     /** The library takes time 0 to mean long ago. */
     private static final long FIRST_MS = 1_000_000;
 
+    /** For so long after a leader is lost, a pre-vote is soon repeated: the other follower is just about to agree. */
+    private static final long HURRY_MS = 400;
+
+    private static final long HURRIED_PRE_VOTE_MS = 20;
+
     private final Loop loop;
+    private final LongSupplier leaderSilentMs;
     private final Consumer<Runnable> electionTimeouts;
     private final long startedMs;
     private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -26,7 +35,8 @@ final class Tasks extends Clock implements RaftNodeExecutor {
     private boolean stopped;
 
     /** @param electionTimeouts is given the task that starts a candidate's next term, and decides when that is due */
-    Tasks(Loop loop, Consumer<Runnable> electionTimeouts) {
+    Tasks(Loop loop, LongSupplier leaderSilentMs, Consumer<Runnable> electionTimeouts) {
+        this.leaderSilentMs = leaderSilentMs;
         this.loop = loop;
         this.electionTimeouts = electionTimeouts;
         startedMs = loop.nowMs();
@@ -63,8 +73,15 @@ final class Tasks extends Clock implements RaftNodeExecutor {
             electionTimeouts.accept(() -> execute(task));
             return;
         }
-        long delayMs = unit.toMillis(delay) / SPEED_UP;
-        loop.schedule(delayMs + loop.random().nextLong(delayMs / 4 + 1), () -> execute(task));
+        long leftMs = Consensus.HEARTBEAT_TIMEOUT_MS - leaderSilentMs.getAsLong();
+        long delayMs = task instanceof PreVoteTimeoutTask && leftMs <= 0 && leftMs > -HURRY_MS
+                ? HURRIED_PRE_VOTE_MS
+                : unit.toMillis(delay) / SPEED_UP;
+        delayMs += loop.random().nextLong(delayMs / 4 + 1);
+        // A follower looks just as its leader's time runs out, not up to a period later.
+        loop.schedule(
+                task instanceof HeartbeatTask && leftMs >= 0 ? Math.min(delayMs, leftMs + 1) : delayMs,
+                () -> execute(task));
     }
 
     /** The library logs and ignores what its callbacks throw, so a failure is thrown again outside it. */
