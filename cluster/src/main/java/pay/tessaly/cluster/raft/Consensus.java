@@ -120,7 +120,8 @@ public final class Consensus {
         followedMs = startedMs;
         elections = new ElectionTimer(replicaId, loop, log);
         patience = new Patience(loop, this::vouchForFollowers);
-        tasks = new Tasks(loop, () -> loop.nowMs() - followedMs, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
+        tasks = new Tasks(
+                loop, () -> loop.nowMs() - followedMs, nextTerm -> elections.onCandidacy(this::askForVotes, nextTerm));
         followers = new Followers(replicaId);
         acks = new HeldAcks(replicaId, loop, log, () -> others().allMatch(owner::counts));
         kept = new KeptBatches(log.segmentBytes());
@@ -246,7 +247,9 @@ public final class Consensus {
                 && followers.silentForMs(follower, loop.nowMs()) < ANSWERING_MS
                 && owner.counts(follower);
         if (fits) {
-            transmit(follower, RaftCodec.append(self, log.term(), previous, log.applied().index(), entries));
+            transmit(
+                    follower,
+                    RaftCodec.append(self, log.term(), previous, log.applied().index(), entries));
         }
         return fits;
     }
@@ -462,10 +465,14 @@ public final class Consensus {
             // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
             transmit(to, RaftCodec.shortened(request, 0, 0));
         } else if (needsReleased(request)) {
-            send(to, RaftCodec.snapshot(self, request.getTerm(), kept.lastReleased(), 0, request.getFlowControlSequenceNumber()));
+            send(
+                    to,
+                    RaftCodec.snapshot(
+                            self, request.getTerm(), kept.lastReleased(), 0, request.getFlowControlSequenceNumber()));
         } else {
             boolean isAbout = followers.silentForMs(to, loop.nowMs()) < HEARTBEAT_TIMEOUT_MS;
-            AppendEntriesRequest fitting = RaftCodec.shortened(request, ENTRIES_AN_APPEND, isAbout ? MAX_APPEND_BYTES : 0);
+            AppendEntriesRequest fitting =
+                    RaftCodec.shortened(request, ENTRIES_AN_APPEND, isAbout ? MAX_APPEND_BYTES : 0);
             if (pipelines.get(to).admit(fitting, isTakingAnswer) && !onlyTellsOfCommit(fitting)) {
                 transmit(to, fitting);
             }

@@ -50,7 +50,10 @@ public final class CallTimeouts {
     /** @param first a replay or a read may be quick where the operation is slow, so only a first request can shorten the wait */
     void answered(OperationRef.Kind kind, long tookMs, boolean first) {
         Timer timer = timers.get(kind.ordinal());
-        if (first || tookMs > timer.meanMs) {
+        if (tookMs > timer.timeoutMs()) {
+            // Only a probe waits so long, and probes are too few to move an average. Other kinds are likely as slow.
+            timers.forEach(each -> each.meanMs = Math.max(each.meanMs, (double) tookMs));
+        } else if (first || tookMs > timer.meanMs) {
             timer.deviationMs += (Math.abs(tookMs - timer.meanMs) - timer.deviationMs) / 4;
             timer.meanMs += (tookMs - timer.meanMs) / 8;
         }
