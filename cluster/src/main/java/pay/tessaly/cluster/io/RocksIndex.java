@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.TreeMap;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -60,6 +62,25 @@ final class RocksIndex implements Disk.Index {
             .setKeepLogFileNum(2)
             .setMaxFileOpeningThreads(1);
 
+    /** @param head its first eight bytes, which settle most comparisons with no visit to the array */
+    private record Key(long head, byte[] bytes, long position) implements Comparable<Key> {
+        static Key of(String text, long position) {
+            byte[] bytes = text.getBytes(UTF_8);
+            long head = 0;
+            for (int i = 0; i < Long.BYTES; i++) {
+                head = head << Byte.SIZE | (i < bytes.length ? bytes[i] & 0xFF : 0);
+            }
+            return new Key(head, bytes, position);
+        }
+
+        @Override
+        public int compareTo(Key other) {
+            return head != other.head
+                    ? Long.compareUnsigned(head, other.head)
+                    : Arrays.compareUnsigned(bytes, other.bytes);
+        }
+    }
+
     private final Path folder;
     private final RocksDB db;
 
@@ -93,14 +114,15 @@ final class RocksIndex implements Disk.Index {
 
     @Override
     public void add(Map<String, Long> positions, long coveredUpTo) {
-        Map<String, Long> sorted = new TreeMap<>(positions);
-        sorted.put(COVERED, coveredUpTo);
+        // RocksDB takes keys several times faster in order.
+        List<Key> sorted = new ArrayList<>(positions.size() + 1);
+        positions.forEach((key, position) -> sorted.add(Key.of(key, position)));
+        sorted.add(Key.of(COVERED, coveredUpTo));
+        sorted.sort(null);
         Encoder value = new Encoder();
         try (WriteBatch batch = new WriteBatch()) {
-            for (Map.Entry<String, Long> each : sorted.entrySet()) {
-                batch.put(
-                        each.getKey().getBytes(UTF_8),
-                        value.clear().number(each.getValue()).toBytes());
+            for (Key each : sorted) {
+                batch.put(each.bytes, value.clear().number(each.position).toBytes());
             }
             while (!tryWrite(batch)) {
                 FileDisk.waitForRoom();
