@@ -1,5 +1,5 @@
-import { LONGEST_HOLD_MS } from "./scenarios.mjs";
-import { group, isFinal, isOk, isRefusal } from "./tools.mjs";
+import { LONGEST_HOLD_MS } from "./weather.mjs";
+import { group, isFinal, isOk, isRefusal, sum } from "./tools.mjs";
 
 /** @import { Answer, Call, Entry, Evidence } from "./types.js" */
 
@@ -12,6 +12,9 @@ export function pathOf({ checkout, refund, payout, seller }) {
 /** @param {Entry} entry @param {string} account */
 export const creditTo = (entry, account) =>
   entry.postings.reduce((net, each) => net + (each.account === account ? each.credit - each.debit : 0), 0);
+
+/** Entries that no request of a client causes. */
+const UNASKED = /^(break_|chargeback|clawback_|capture_failed|refund_returned|gateway_fee|transfer_)/;
 
 /** @param {Call[]} calls */
 const firstDone = (calls) => Math.min(...calls.map(({ done }) => done));
@@ -28,10 +31,11 @@ export class Facts {
     );
     this.callsOn = group(this.calls, ({ path }) => path);
     this.entriesOf = group(
-      evidence.journal.filter(({ kind }) => !/^(break_|chargeback)/.test(kind)),
+      evidence.journal.filter(({ kind }) => !UNASKED.test(kind)),
       pathOf,
     );
     this.operationsOf = group(evidence.operations, pathOf);
+    this.childrenOf = group(evidence.operations, ({ parent }) => parent);
     this.breaksOf = group(evidence.breaks, (found) => found.gateway_operation);
     this.saved = evidence.intents.flatMap((intent) => {
       const final = evidence.finals[intent.path];
@@ -42,6 +46,12 @@ export class Facts {
   /** The gateway's succeeded operations. @param {string | undefined} path @param {string} type */
   moved(path, type) {
     return this.operationsOf(path).filter((each) => each.type === type && each.status === "succeeded");
+  }
+
+  /** The sum of an operation's succeeded children of these types. @param {{id: string}} parent @param {string[]} types */
+  totalUnder({ id }, ...types) {
+    const own = this.childrenOf(id).filter(({ type, status }) => types.includes(type) && status === "succeeded");
+    return sum(own, ({ amount }) => amount);
   }
 
   /** When a client first heard such an answer. @param {string | undefined} path @param {(answer: Answer) => boolean} test */
@@ -57,7 +67,7 @@ export class Facts {
 
   /** The times between which clients know that an entry was posted. @param {Entry} entry */
   postedWithin(entry) {
-    if (/^(break_|chargeback|payout_returned)/.test(entry.kind)) return { earliest: -Infinity, latest: Infinity };
+    if (UNASKED.test(entry.kind) || entry.kind === "payout_returned") return { earliest: -Infinity, latest: Infinity };
     const path = pathOf(entry);
     const run = this.evidence.runs.find(({ id }) => entry.payout === `run-${id}`);
     const latest = entry.kind === "payout_reserved" ? this.heard(path, () => true) : this.heard(path);
@@ -73,6 +83,13 @@ export class Facts {
         created < lost.to + LONGEST_HOLD_MS &&
         this.breaksOf(id).some((found) => answer.detail?.includes(` ${found.id} `)),
     );
+  }
+
+  /** Whether this refund or payout came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
+  wasNeverMade({ path, sent, done }) {
+    const { lost, resumed } = this.evidence;
+    const made = this.operationsOf(path).some(({ status, created }) => status !== "declined" && created < done);
+    return lost && done > lost.to && sent < (resumed?.to ?? Infinity) && /\/(refunds|payouts)\//.test(path) && !made;
   }
 
   /** Whether a restore forgot something that this resource did at the gateway, and a break says so. @param {string} path */

@@ -2,6 +2,7 @@ import { Facts } from "./facts.mjs";
 import { CLIENT_PROMISES } from "./promises/clients.mjs";
 import { FEED_PROMISES } from "./promises/feeds.mjs";
 import { GATEWAY_PROMISES } from "./promises/gateway.mjs";
+import { LATE_FACT_PROMISES } from "./promises/late-facts.mjs";
 import { LEDGER_PROMISES } from "./promises/ledger.mjs";
 import { READING_PROMISES } from "./promises/readings.mjs";
 
@@ -12,6 +13,7 @@ const EXAMPLE_CHARS = 1500;
 export const PROMISES = [
   ...CLIENT_PROMISES,
   ...GATEWAY_PROMISES,
+  ...LATE_FACT_PROMISES,
   ...LEDGER_PROMISES,
   ...READING_PROMISES,
   ...FEED_PROMISES,

@@ -3,10 +3,14 @@ import { execFile } from "node:child_process";
 import { readdirSync, readlinkSync } from "node:fs";
 import net from "node:net";
 import { promisify } from "node:util";
-import { parentPort, workerData as host } from "node:worker_threads";
+import { parentPort, workerData } from "node:worker_threads";
 
 /** @typedef {{from: string, to: string, source: net.Socket, sink: net.Socket}} Flow */
 
+/** @type {{host: string, delayMs: number}} */
+const { host, delayMs } = workerData;
+/** Timers of one length fire in order. @param {() => void} act */
+const delayed = (act) => (delayMs > 0 ? setTimeout(act, delayMs) : act());
 /** @type {Map<string, number>} */
 const pids = new Map();
 /** @type {Set<Flow>} */
@@ -41,10 +45,10 @@ function open(to, port, targetPort) {
 /** @param {Flow} flow */
 function carry(flow) {
   flows.add(flow);
-  flow.source.on("data", (bytes) => flow.sink.write(bytes));
+  flow.source.on("data", (bytes) => delayed(() => flow.sink.write(bytes)));
   flow.source.on("close", () => {
     flows.delete(flow);
-    flow.sink.end();
+    delayed(() => flow.sink.end());
   });
   steer(flow);
 }

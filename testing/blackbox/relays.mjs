@@ -6,9 +6,9 @@ import { once } from "node:events";
 
 /** TCP relays in front of the nodes. They have a thread of their own, so that busy clients don't slow the links. */
 export class Relays {
-  /** @param {string} host */
-  constructor(host) {
-    this.thread = new Worker(new URL("relay-thread.mjs", import.meta.url), { workerData: host });
+  /** @param {string} host @param {number} delayMs of each direction */
+  constructor(host, delayMs) {
+    this.thread = new Worker(new URL("relay-thread.mjs", import.meta.url), { workerData: { host, delayMs } });
   }
 
   /** @param {Order} order */

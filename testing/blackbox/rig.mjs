@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { appendFileSync, closeSync, openSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { Relays } from "./relays.mjs";
-import { isOk, request, until } from "./tools.mjs";
+import { isOk, request, sleep, until } from "./tools.mjs";
 
 /** @typedef {import("node:child_process").ChildProcess} Child */
 /** @typedef {{kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
@@ -22,7 +22,6 @@ export class Rig {
   env = {
     ...process.env,
     TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1",
-    TPAY_LIB: process.env.TPAY_LIB ?? "",
     TPAY_KEY: "",
     TPAY_ADMIN_KEY: secret(),
     TPAY_CLUSTER_SECRET: secret(),
@@ -38,9 +37,11 @@ export class Rig {
   /** @type {Relays | undefined} */
   relays;
 
-  /** @param {string} folder */
-  constructor(folder) {
+  /** @param {string} folder @param {string} oldBuild the jars that it is founded on, if not this build's @param {number} roundTripMs */
+  constructor(folder, oldBuild, roundTripMs) {
     this.folder = folder;
+    this.oldBuild = oldBuild;
+    this.roundTripMs = roundTripMs;
     this.dataFolder = `${folder}/data`;
     process.on("exit", () => this.children.forEach((child) => child.kill("SIGKILL")));
   }
@@ -61,7 +62,7 @@ export class Rig {
   /** @param {number} count @param {boolean} relayed @param {number} seed */
   async found(count, relayed, seed) {
     const names = Array.from({ length: count }, (_, index) => `n${index + 1}`);
-    if (relayed) this.relays = new Relays(this.host);
+    if (relayed || this.roundTripMs > 0) this.relays = new Relays(this.host, this.roundTripMs / 2);
     const listen = `${this.host}:${PORTS.gateway}`;
     this.#serve("gateway", [
       "gateway",
@@ -72,18 +73,31 @@ export class Rig {
       "--callback",
       names.map(this.url).join(),
     ]);
-    for (const name of names) {
-      this.relays?.tell({ open: { to: name, port: this.port(name, "relay"), targetPort: this.port(name, "listen") } });
-      this.start(name);
-    }
+    names.forEach((name) => this.start(name, this.oldBuild));
     await Promise.all(names.map((name) => this.answers(name, "/healthz")));
-    await this.tpay("init", "--nodes", `${count}`, "--checkout-shards=6", "--ledger-shards=4", "--timeout=90");
+    await this.tpayOf(
+      this.oldBuild,
+      "init",
+      `--nodes=${count}`,
+      "--checkout-shards=6",
+      "--ledger-shards=4",
+      "--timeout=90",
+    );
     await this.whole();
   }
 
+  /** @param {string} name @param {string} [build] a folder of jars, if not this build's */
+  start(name, build) {
+    this.log(`start ${name} ${build ?? ""}`);
+    if (!this.nodes.has(name)) {
+      this.relays?.tell({ open: { to: name, port: this.port(name, "relay"), targetPort: this.port(name, "listen") } });
+    }
+    this.nodes.set(name, this.#serve(name, this.nodeCommand(name), build));
+    this.relays?.tell({ started: [name, this.nodes.get(name)?.pid ?? 0] });
+  }
+
   /** @param {string} name */
-  start(name) {
-    this.log(`start ${name}`);
+  nodeCommand(name) {
     const flags = {
       name,
       data: `${this.dataFolder}/${name}`,
@@ -93,8 +107,14 @@ export class Rig {
       join: ["n1", "n2", "n3"].map(this.advertised).join(),
       gateway: this.gatewayUrl,
     };
-    this.nodes.set(name, this.#serve(name, ["node", ...Object.entries(flags).map(([flag, is]) => `--${flag}=${is}`)]));
-    this.relays?.tell({ started: [name, this.nodes.get(name)?.pid ?? 0] });
+    return ["node", ...Object.entries(flags).map(([flag, is]) => `--${flag}=${is}`)];
+  }
+
+  /** Kills a node, and starts it again. @param {string} name @param {() => Promise<unknown>} [meanwhile] */
+  async bounce(name, meanwhile = () => sleep(1500)) {
+    await this.kill(name);
+    await meanwhile();
+    this.start(name);
   }
 
   /** @param {string} name @param {NodeJS.Signals} signal */
@@ -115,10 +135,15 @@ export class Rig {
   }
 
   /** Runs a command to its end, and throws unless it exits 0. @param {string[]} words */
-  async tpay(...words) {
+  tpay(...words) {
+    return this.tpayOf("", ...words);
+  }
+
+  /** @param {string} build @param {string[]} words */
+  async tpayOf(build, ...words) {
     this.log(`tpay ${words.join(" ")}`);
     const alive = [...this.nodes].filter(([, child]) => this.children.has(child)).map(([name]) => this.url(name));
-    const child = this.#spawn("commands", words, { TPAY_URL: alive.join() }, 100_000);
+    const child = this.#spawn("commands", words, build, { TPAY_URL: alive.join() }, 100_000);
     const [status] = await once(child, "exit");
     this.children.delete(child);
     if (status !== 0) throw new Error(`tpay ${words.join(" ")} exited ${status}; see commands.log`);
@@ -171,14 +196,15 @@ export class Rig {
     this.log("whole");
   }
 
-  /** @param {string} name @param {string[]} words */
-  #serve(name, words) {
-    const child = this.#spawn(name, words);
+  /** @param {string} name @param {string[]} words @param {string} [build] */
+  #serve(name, words, build) {
+    const child = this.#spawn(name, words, build);
     return child.on("exit", (status) => this.children.delete(child) && this.deaths.push(`${name} exited ${status}`));
   }
 
-  /** @param {string} logName @param {string[]} words @param {Record<string, string>} [env] @param {number} [timeout] */
-  #spawn(logName, words, env, timeout) {
+  /** @param {string} logName @param {string[]} words @param {string} [build] @param {Record<string, string>} [env] @param {number} [timeout] */
+  #spawn(logName, words, build, env, timeout) {
+    if (build) env = { ...env, TPAY_LIB: build };
     const log = openSync(`${this.folder}/${logName}.log`, "a");
     const child = spawn(TPAY, words, { env: { ...this.env, ...env }, stdio: ["ignore", log, log], timeout });
     closeSync(log);

@@ -1,5 +1,5 @@
 // Holds real clusters against the product's promises, from outside:
-//   node testing/blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--upgrade-from FOLDER_OF_JARS]
+//   node testing/blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--round-trip MS] [--upgrade-from FOLDER_OF_JARS]
 import { execFileSync, fork } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -19,14 +19,17 @@ const { values } = parseArgs({
     seed: { type: "string" },
     only: { type: "string", multiple: true },
     "at-once": { type: "string" },
+    "round-trip": { type: "string", default: "0" },
     "upgrade-from": { type: "string" },
   },
 });
 const seed = values.seed ?? `${randomInt(1e9)}`;
-const names = values.only ?? Object.keys(SCENARIOS);
+const playable = Object.keys(SCENARIOS).filter((name) => values["upgrade-from"] || !SCENARIOS[name]?.needsOldBuild);
+const names = values.only ?? playable;
 const atOnce = values["at-once"] ?? `${names.length}`;
-if (!/^\d{1,15}$/.test(seed) || !/^[1-9]\d?$/.test(atOnce) || names.some((name) => !(name in SCENARIOS))) {
-  console.error(`--seed and --at-once take a whole number, and --only one of ${Object.keys(SCENARIOS).join(", ")}.`);
+const areNumbers = /^\d{1,15}$/.test(seed) && /^[1-9]\d?$/.test(atOnce) && /^\d{1,3}$/.test(values["round-trip"]);
+if (!areNumbers || names.some((name) => !playable.includes(name))) {
+  console.error(`--seed, --at-once and --round-trip take a whole number, and --only one of ${playable.join(", ")}.`);
   process.exit(2);
 }
 execFileSync(TPAY, ["--version"], { stdio: "inherit" });
@@ -36,7 +39,8 @@ console.log(`Seed ${seed}. Logs are in ${folder}.`);
 
 /** @param {string} name @returns {Promise<Verdict[] | undefined>} */
 async function play(name) {
-  const words = [name, seed, `${folder}/${name}`, (SCENARIOS[name]?.upgrades && values["upgrade-from"]) || ""];
+  const oldBuild = (SCENARIOS[name]?.upgrades && values["upgrade-from"]) || "";
+  const words = [name, seed, `${folder}/${name}`, oldBuild, values["round-trip"]];
   const child = fork(new URL("scenario.mjs", import.meta.url), words, { timeout: HUNG_MS });
   /** @type {{summary: string, verdicts?: Verdict[]}} */
   let result = { summary: "DID NOT FINISH" };

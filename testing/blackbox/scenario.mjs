@@ -5,12 +5,11 @@ import { Rig } from "./rig.mjs";
 import { Stage } from "./stage.mjs";
 import { isOk, isRefusal, isUnknown } from "./tools.mjs";
 
-const [name = "", seed = "", folder = "", oldBuild] = process.argv.slice(2);
+const [name = "", seed = "", folder = "", oldBuild = "", roundTripMs = ""] = process.argv.slice(2);
 // Exiting is what kills the nodes.
 for (const event of ["SIGINT", "SIGTERM", "disconnect"]) process.on(event, () => process.exit(1));
 mkdirSync(folder);
-const rig = new Rig(folder);
-if (oldBuild) rig.env.TPAY_LIB = oldBuild;
+const rig = new Rig(folder, oldBuild, Number(roundTripMs));
 const stage = new Stage(rig, name, Number(seed));
 const evidence = await stage.perform();
 rig.children.forEach((child) => child.kill("SIGKILL"));

@@ -1,36 +1,14 @@
 // What is done to each cluster while the traffic runs and the gateway misbehaves.
 import { cpSync, rmSync } from "node:fs";
-import { group, isRefusal, now, request, sleep, until } from "./tools.mjs";
+import { deadPeer } from "./dead-peer.mjs";
+import { lateFacts } from "./late-facts.mjs";
+import { restore } from "./restore.mjs";
+import { group, isRefusal, now, sleep, until } from "./tools.mjs";
+import { upgrade } from "./upgrade.mjs";
+import { faulty } from "./weather.mjs";
 import { gatewayOperations } from "./witnesses.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
-
-export const LONGEST_HOLD_MS = 12_000;
-const CALM = { latency_ms: { p50: 30, p99: 250 }, async: 0.1, echo_callback: 0.1, duplicate_callback: 0.3 };
-export const HEALTHY = {
-  ...CALM,
-  decline_auth: 0.04,
-  decline_capture: 0.02,
-  decline_payout: 0.08,
-  decline_refund: 0.1,
-};
-
-/** @param {number} share of the calls that meet each of the five faults */
-export const faulty = (share) => ({
-  ...HEALTHY,
-  ...Object.fromEntries(
-    ["drop_request", "drop_response", "late", "error_500_before", "error_500_after"].map((fault) => [fault, share]),
-  ),
-  late_ms: [500, LONGEST_HOLD_MS],
-  lose_callback: 0.3,
-});
-
-/** @param {Stage} stage @param {string} name @param {() => Promise<unknown>} [meanwhile] */
-async function bounce({ rig }, name, meanwhile = () => sleep(1500)) {
-  await rig.kill(name);
-  await meanwhile();
-  rig.start(name);
-}
 
 /** @param {Stage} stage */
 async function crashes(stage) {
@@ -47,18 +25,18 @@ async function crashes(stage) {
     await rig.whole();
   });
   await step("a node comes back with an empty disk", async () => {
-    await bounce(stage, wiped, async () => rmSync(`${rig.dataFolder}/${wiped}`, { recursive: true }));
+    await rig.bounce(wiped, async () => rmSync(`${rig.dataFolder}/${wiped}`, { recursive: true }));
     await rig.whole();
   });
   await step("a node comes back with an old disk", async () => {
-    await bounce(stage, frozen, async () => {
+    await rig.bounce(frozen, async () => {
       rmSync(`${rig.dataFolder}/${frozen}`, { recursive: true });
       cpSync(oldCopy, `${rig.dataFolder}/${frozen}`, { recursive: true });
     });
     await rig.whole();
   });
   await step("all nodes are killed at once", async () => {
-    await Promise.all(rig.names().map((name) => bounce(stage, name)));
+    await Promise.all(rig.names().map((name) => rig.bounce(name)));
     await rig.whole();
   });
 }
@@ -132,7 +110,7 @@ async function joining(stage) {
     rig.start("n4");
     const move = await nextMove(stage);
     await sleep(dice.below(200));
-    await bounce(stage, dice.pick([move.from, move.to]));
+    await rig.bounce(dice.pick([move.from, move.to]));
     await until("n4 has its share", 60, async () => (await replicasAt(stage, "n4")) >= (await rig.shards()).length / 2);
     await rig.whole();
   });
@@ -153,7 +131,7 @@ async function draining(stage) {
     await rig.api("PUT", `/v1/cluster/nodes/${leaver}/drain`);
     await nextMove(stage);
     await sleep(dice.below(200));
-    await bounce(stage, dice.pick(rig.names()));
+    await rig.bounce(dice.pick(rig.names()));
     rig.signal(leaver, "SIGSTOP");
     await sleep(3000);
     rig.signal(leaver, "SIGCONT");
@@ -204,7 +182,7 @@ async function finance(stage) {
       const summary = await rig.api("PUT", `/v1/payout-runs/${id}`, body);
       script.runs.push({ ...terms, started, heldSeller, summary });
       await sleep(dice.below(60));
-      await bounce(stage, dice.pick(rig.names()), () => disturb(stage));
+      await rig.bounce(dice.pick(rig.names()), () => disturb(stage));
       if ((await rig.api("GET", `/v1/payout-runs/${id}`)).status !== "running")
         throw new Error("the kill came too late");
       await rig.whole();
@@ -236,12 +214,12 @@ async function callbacks(stage) {
   };
   /** @type {Record<string, (victim: string) => Promise<unknown>>} */
   const faults = {
-    "a leader is killed": (victim) => bounce(stage, victim),
+    "a leader is killed": (victim) => rig.bounce(victim),
     "a leader is frozen": (victim) => freeze([victim], 4000),
     "a leader hears nobody": (victim) => cutFor(stage, 4000, (_, to) => to === victim),
     "nobody hears a leader": (victim) => cutFor(stage, 4000, (from) => from === victim),
     "a leader hands over and restarts": (victim) => rig.kill(victim, "SIGTERM").then(() => rig.start(victim)),
-    "all nodes are killed at once": () => Promise.all(rig.names().map((name) => bounce(stage, name))),
+    "all nodes are killed at once": () => Promise.all(rig.names().map((name) => rig.bounce(name))),
   };
   for (const [name, strike] of Object.entries(faults)) {
     await step(`${name}, while most captures settle by callback`, async () => {
@@ -272,67 +250,22 @@ async function callbacks(stage) {
   });
 }
 
-/** @param {Stage} stage */
-async function restore(stage) {
-  const { rig, step, script, traffic } = stage;
-  const backup = `${rig.folder}/backup`;
-  const [kept, leaked] = await Promise.all(
-    ["kept", "leaked"].map(async (name) => (await rig.api("POST", "/v1/keys", { name, scope: "read-only" })).key),
-  );
-  const from = now();
-  await step("a backup is taken under load", () => rig.tpay("backup", backup));
-  await rig.api("DELETE", "/v1/keys/leaked");
-  await sleep(3000);
-  await step("the cluster is lost, and restored from the backup", async () => {
-    await Promise.all(rig.names().map((name) => rig.kill(name)));
-    rig.dataFolder = `${rig.folder}/restored`;
-    await Promise.all([
-      traffic.finish(now()),
-      stage.stopFollowing(),
-      rig.tpay("restore", backup, "--into", rig.dataFolder),
-    ]);
-    script.lost = { from, to: now() };
-    rig.names().forEach((name) => rig.start(name));
-    stage.follow();
-    await rig.whole();
-    await rig.api("PUT", "/v1/gateway/webhook-secret", { secret: rig.env.TPAY_WEBHOOK_SECRET });
-  });
-  await step("a restored key works only once it is reinstated", async () => {
-    /** @param {string} key @param {number} status */
-    const gets = async (key, status) => {
-      const replies = rig.names().map((name) => request("GET", `${rig.url(name)}/v1/trial-balance`, key));
-      return (await Promise.all(replies)).every((reply) => reply.status === status);
-    };
-    if (!(await gets(kept, 401))) throw new Error("a key wasn't suspended");
-    await rig.api("POST", "/v1/keys/kept/reinstate");
-    await until("the reinstated key works", 5, () => gets(kept, 200));
-    if (!(await gets(leaked, 401))) throw new Error("a key that was revoked after the backup works");
-  });
-  await step("payouts are refused until `tpay recover` has run", async () => {
-    const [seller, body] = ["busy1", { currency: "USD", amount: 1 }];
-    const path = `/v1/sellers/${seller}/payouts/too-early`;
-    traffic.intents.push({ type: "payout", path, body, seller });
-    if (!isRefusal(await traffic.call("put", path, body))) throw new Error("a payout wasn't refused");
-    await rig.tpay("recover");
-  });
-  await step("clients send again what was open at the backup, or came later", async () => {
-    const again = stage.unsettledAt(from);
-    traffic.play();
-    await traffic.resend(again);
-  });
-}
-
 /**
- * One that `upgrades` starts on the build of `--upgrade-from`. One that `losesWork` has no accountants.
- * @type {Record<string, {nodes: number, relayed?: boolean, upgrades?: boolean, losesWork?: boolean, play(stage: Stage): Promise<void>}>}
+ * One that `upgrades` starts on the build of `--upgrade-from`, and is left out without it if it `needsOldBuild`.
+ * One that `losesWork` has no accountants. The longest come first.
+ * @type {Record<string, {nodes: number, relayed?: boolean, upgrades?: boolean, needsOldBuild?: boolean, losesWork?: boolean, play(stage: Stage): Promise<void>}>}
  */
 export const SCENARIOS = {
+  restore: { nodes: 3, losesWork: true, play: restore },
+  "old-backup": { nodes: 3, losesWork: true, upgrades: true, needsOldBuild: true, play: restore },
+  "dead-peer": { nodes: 3, play: deadPeer },
+  upgrade: { nodes: 3, upgrades: true, needsOldBuild: true, play: upgrade },
+  "late-facts": { nodes: 3, play: lateFacts },
   callbacks: { nodes: 3, relayed: true, upgrades: true, play: callbacks },
   crashes: { nodes: 3, play: crashes },
   partitions: { nodes: 3, relayed: true, play: partitions },
   joining: { nodes: 3, play: joining },
   draining: { nodes: 4, play: draining },
   finance: { nodes: 3, play: finance },
-  restore: { nodes: 3, losesWork: true, play: restore },
   rolling: { nodes: 3, upgrades: true, play: rolling },
 };

@@ -1,12 +1,13 @@
 import { Accountants } from "./accountants.mjs";
-import { HEALTHY, SCENARIOS, faulty } from "./scenarios.mjs";
-import { Dice, group, isFinal, isOk, isRefusal, now, sleep, until } from "./tools.mjs";
+import { asTheySucceeded } from "./late-facts.mjs";
+import { SCENARIOS } from "./scenarios.mjs";
+import { Dice, SETTLE_MS, group, isFinal, isOk, isRefusal, now, sleep, until } from "./tools.mjs";
 import { CURRENCIES, PLATFORM, Traffic, accountPath } from "./traffic.mjs";
+import { HEALTHY, faulty } from "./weather.mjs";
 import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed } from "./witnesses.mjs";
 
-/** @import { Answer, Break, Entry, Event, Evidence, Script, Verb } from "./types.js" */
+/** @import { Answer, Break, Call, Entry, Event, Evidence, Script, Verb } from "./types.js" */
 
-export const SETTLE_MS = 60_000;
 const READERS = 48;
 /** A run that leaves more of its shoppers out was too light to prove anything. */
 const MAX_LEFT_OUT_SHARE = 0.05;
@@ -14,7 +15,9 @@ const MAX_LEFT_OUT_SHARE = 0.05;
 /** Plays one scenario from the founding of its cluster to the last read, and gathers the evidence. */
 export class Stage {
   /** @type {Script} */
-  script = { steps: [], runs: [], planted: [] };
+  script = { steps: [], runs: [], planted: [], failed: [] };
+  /** @type {Evidence["deliveries"]} */
+  deliveries = [];
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} name @param {number} seed */
   constructor(rig, name, seed) {
@@ -40,6 +43,13 @@ export class Stage {
   follow = () => [this.journal, this.events].forEach((follower) => follower.start());
   stopFollowing = () => Promise.all([this.journal.stop(), this.events.stop()]);
 
+  /** Waits until a checkout or transfer is accepted that was sent from now on. @param {number} seconds */
+  takesWritesWithin(seconds) {
+    const from = now();
+    const isTaken = (/** @type {Call} */ call) => call.verb === "put" && call.sent > from && isOk(call);
+    return until("a write is accepted", seconds, async () => this.traffic.calls.findLast(isTaken), 50);
+  }
+
   /** What may have been saved, and wasn't known to be final at that time. @param {number} time */
   unsettledAt(time) {
     const callsOn = group(this.traffic.calls, ({ path }) => path);
@@ -51,13 +61,11 @@ export class Stage {
 
   /** @returns {Promise<Evidence>} */
   async perform() {
-    const { rig, traffic, script, step } = this;
+    const { rig, traffic, script, step, deliveries } = this;
     const scenario = SCENARIOS[this.name];
     if (!scenario) throw new Error(`no scenario is called ${this.name}`);
     await rig.found(scenario.nodes, scenario.relayed ?? false, this.seed);
-    // If they were founded on an older build, nodes come back on this one.
-    rig.env.TPAY_LIB = process.env.TPAY_LIB ?? "";
-    const deliveries = await receiveWebhooks(rig);
+    await receiveWebhooks(rig, deliveries);
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     this.follow();
     const accountants = new Accountants(rig, this.journal, `${this.seed}/${this.name}`);
@@ -67,6 +75,7 @@ export class Stage {
     await scenario.play(this);
     await rig.gateway("PUT", "/sim/weather", HEALTHY);
     const healed = now();
+    traffic.shipEverything();
     await sleep(2000);
     await traffic.finish(healed + SETTLE_MS);
     await accountants.stop();
@@ -80,7 +89,7 @@ export class Stage {
       new Follower(rig, "/v1/journal", "entries").toEnd(),
       this.journal.toEnd(),
       this.events.toEnd(),
-      gatewayOperations(rig),
+      gatewayOperations(rig).then((all) => asTheySucceeded(all, script.failed)),
       settlementFeed(rig),
       listAll(rig, "/v1/late-facts?limit=100", "late_facts"),
     ]);
@@ -124,8 +133,13 @@ export class Stage {
     const open = breaks.filter(({ status }) => status === "open");
     await this.step("`tpay reconcile` exits 0 exactly when no break is open", async () => {
       if (isClean !== (open.length === 0)) throw new Error(`clean: ${isClean}, with ${open.length} open breaks`);
-      const resolution = { resolution: "write_off", note: "checked" };
-      await Promise.all(open.map(({ id }) => rig.api("POST", `/v1/reconciliation/breaks/${id}/resolve`, resolution)));
+      /** @param {Break} found */
+      const writeOff = ({ id, cause, gateway }) => {
+        const direction = cause !== "unknown_row" ? undefined : (gateway?.amount ?? 0) > 0 ? "in" : "out";
+        const resolution = { resolution: "write_off", note: "checked", direction };
+        return rig.api("POST", `/v1/reconciliation/breaks/${id}/resolve`, resolution);
+      };
+      await Promise.all(open.map(writeOff));
       if (!isClean) await rig.tpay("reconcile");
     });
     const accounts = [...PLATFORM, "platform:suspense"].flatMap((name) =>

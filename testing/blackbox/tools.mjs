@@ -3,6 +3,8 @@ import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export { sleep };
+/** Within this time of the last fault, everything is final. */
+export const SETTLE_MS = 60_000;
 export const now = () => performance.timeOrigin + performance.now();
 
 /** Random choices that depend only on a name, so that one client's draws don't shift another's. */
@@ -56,16 +58,16 @@ const agent = new http.Agent({ keepAlive: true, maxFreeSockets: 2048 });
 
 /**
  * One attempt, never repeated. An answer that isn't JSON comes back as bytes.
- * @param {string} method @param {string} url @param {string} key @param {unknown} [body]
+ * @param {string} method @param {string} url @param {string} key @param {unknown} [body] @param {Record<string, string>} [extraHeaders]
  * @returns {Promise<import("./types.js").Reply>}
  */
-export function request(method, url, key, body, timeoutMs = 8000) {
+export function request(method, url, key, body, timeoutMs = 8000, extraHeaders = {}) {
   const sent = now();
   return new Promise((resolve) => {
     /** @param {NodeJS.ErrnoException} error */
     const fail = (error) =>
       resolve({ sent, done: now(), status: error.code === "ECONNREFUSED" ? -1 : 0, answer: {}, retryAfter: false });
-    const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
+    const headers = { authorization: `Bearer ${key}`, "content-type": "application/json", ...extraHeaders };
     const call = http.request(url, { method, agent, headers, timeout: timeoutMs }, (response) => {
       /** @type {Buffer[]} */
       const chunks = [];

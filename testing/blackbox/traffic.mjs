@@ -1,3 +1,4 @@
+import { setMaxListeners } from "node:events";
 import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.mjs";
 
 /** @import { Body, Call, Intent, Verb } from "./types.js" */
@@ -7,6 +8,9 @@ const RESENDS_PER_S = 200;
 /** Arrivals past either limit are left out and counted, or on a starved machine the check would choke itself. */
 const MAX_OPEN_CLIENTS = 2500;
 const MAX_LATE_MS = 150;
+/** Shoppers beside those, whose orders are shipped or cancelled within this time, so that faults meet open holds. */
+const CHECKOUTS_PER_HOLD = 8;
+const SHIPPING_MS = 60_000;
 const BUSY_SELLERS = 12;
 const QUIET_SELLERS = 3000;
 export const CURRENCIES = ["USD", "EUR"];
@@ -26,6 +30,7 @@ export class Traffic {
   giveUpAt = Infinity;
   arrivals = 0;
   leftOut = 0;
+  #shipping = new AbortController();
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} seed */
   constructor(rig, seed) {
@@ -36,6 +41,8 @@ export class Traffic {
   /** Arrivals keep to the clock, and do not wait for answers. */
   async play() {
     this.arriving = true;
+    this.#shipping = new AbortController();
+    setMaxListeners(0, this.#shipping.signal);
     for (const start = now(), before = this.arrivals; this.arriving; await sleep(10)) {
       while (this.arriving && this.arrivals - before < ((now() - start) / 1000) * CHECKOUTS_PER_S) {
         const number = this.arrivals++;
@@ -46,6 +53,7 @@ export class Traffic {
         }
         const dice = (/** @type {string} */ role) => new Dice(`${this.seed}/${role}/${number}`);
         this.#spawn(this.#shop(`c${number}`, dice("shop")));
+        if (number % CHECKOUTS_PER_HOLD === 0) this.#spawn(this.#order(`h${number}`, dice("order")));
         if (number % 2 === 0) this.#spawn(this.#readBalance(dice("read")));
         if (number % 20 === 0) this.#spawn(this.call("trial", "/v1/trial-balance"));
         if (number % 25 === 0) this.#spawn(this.#racePayouts(`p${number}`, dice("pay")));
@@ -53,24 +61,34 @@ export class Traffic {
     }
   }
 
+  shipEverything() {
+    this.#shipping.abort();
+  }
+
   /** Waits until every client has its final answer, or the time has come. @param {number} giveUpAt */
   async finish(giveUpAt) {
     this.arriving = false;
     this.giveUpAt = giveUpAt;
+    this.shipEverything();
     while (this.clients.size > 0) await Promise.all(this.clients);
     this.giveUpAt = Infinity;
   }
 
-  /** After a restore, clients send again whatever may have been saved. @param {Intent[]} intents */
+  /**
+   * After a restore, clients send again whatever may have been saved.
+   * @param {Intent[]} intents @returns {Promise<{answered: Promise<unknown>}>} once the last client has begun
+   */
   async resend(intents) {
     const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
     /** A refund waits for its checkout. @type {Map<string | undefined, Promise<void>>} */
     const resent = new Map();
+    const puts = [];
     const start = now();
     for (const [index, { path, body, of }] of intents.entries()) {
+      const put = Promise.resolve(resent.get(of)).then(() => this.#insist("put", path, body));
+      puts.push(put);
       const again = async () => {
-        await resent.get(of);
-        if (!isOk(await this.#insist("put", path, body))) return;
+        if (!isOk(await put)) return;
         if (cancelled.has(path)) await this.#insist("cancel", path);
         else if (body?.capture === "manual") await this.#insist("capture", path);
         await this.#follow(path, new Dice(path));
@@ -80,6 +98,7 @@ export class Traffic {
       this.#spawn(client);
       while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
     }
+    return { answered: Promise.all(puts) };
   }
 
   /** @param {Verb} verb @param {string} path @param {Body} [body] @returns {Promise<Call>} */
@@ -99,13 +118,28 @@ export class Traffic {
   }
 
   /** @param {string} id @param {Dice} dice */
-  async #shop(id, dice) {
+  async #order(id, dice) {
+    const [path, body] = [`/v1/checkouts/${id}`, { ...this.#basket(dice), capture: "manual" }];
+    if (!(await this.#create({ type: "checkout", path, body }, dice))) return;
+    const wait = () => sleep(dice.below(SHIPPING_MS / 2), 0, { signal: this.#shipping.signal }).catch(() => {});
+    await wait();
+    await this.call("get", path);
+    await wait();
+    await sleep(dice.below(1500));
+    /** @type {Verb[]} */
+    const verbs = dice.pick([["capture"], ["capture"], ["cancel"], ["capture", "cancel"]]);
+    await Promise.all(verbs.map((verb) => this.#insist(verb, path)));
+    await this.#follow(path, dice);
+  }
+
+  /** @param {Dice} dice */
+  #basket(dice) {
     const seller = () => (dice.chance(50) ? `busy${dice.below(BUSY_SELLERS)}` : `quiet${dice.below(QUIET_SELLERS)}`);
     const legs = [...new Set(Array.from({ length: 1 + dice.below(4) }, seller))].map((seller) => {
       const amount = 1 + dice.below(dice.chance(5) ? 10 : 9000);
       return { seller, amount, fee: dice.below(1 + (amount >> 2)), tax: dice.below(1 + (amount >> 2)) };
     });
-    const body = {
+    return {
       shopper: `u${dice.below(1e6)}`,
       currency: dice.chance(75) ? "USD" : "EUR",
       payment_method: dice.chance(3) ? "tok_decline_second_capture" : "tok_visa",
@@ -113,7 +147,11 @@ export class Traffic {
       timeout_s: dice.chance(8) ? 1 + dice.below(3) : 900,
       legs,
     };
-    const path = `/v1/checkouts/${id}`;
+  }
+
+  /** @param {string} id @param {Dice} dice */
+  async #shop(id, dice) {
+    const [path, body] = [`/v1/checkouts/${id}`, this.#basket(dice)];
     if (!(await this.#create({ type: "checkout", path, body }, dice))) return;
     if (dice.chance(3)) await this.call("clash", path, { ...body, shopper: "someone-else" });
     /** @param {Verb} verb @param {number} withinMs */
@@ -123,7 +161,7 @@ export class Traffic {
     if (!refunds || dice.chance(90)) await this.#follow(path, dice);
     if (!refunds) return;
     // Two parts that make the whole leg race a third, which is too much.
-    const { seller: refunded, amount } = dice.pick(legs);
+    const { seller: refunded, amount } = dice.pick(body.legs);
     const part = 1 + dice.below(amount);
     const amounts = [part, amount - part, dice.chance(50) ? 1 + dice.below(amount) : 0].filter((each) => each > 0);
     const racers = amounts.map((amount, index) => {

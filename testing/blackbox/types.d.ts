@@ -19,6 +19,8 @@ export type Answer = Body & {
   status?: string;
   version?: number;
   reason?: string;
+  created_at?: string;
+  hold_expires_at?: string;
   fee?: number;
   tax?: number;
   debits?: number;
@@ -58,7 +60,11 @@ export type Entry = {
   gateway_operation?: string;
   postings: Posting[];
 };
-export type Event = { id: string; type: string; data: Answer & { id: string; checkout?: string } };
+export type Event = {
+  id: string;
+  type: string;
+  data: Answer & { id: string; checkout?: string; gateway_operation?: string };
+};
 
 /** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */
 export type Tail<T> = { items: T[]; ends: { sent: number; count: number }[] };
@@ -105,7 +111,16 @@ export type Operation = {
   decided: number;
 };
 export type Row = { id: string; type: string; currency: string; amount: number };
-export type Break = { id: string; status: string; cause: string; gateway_operation: string; resolution?: string };
+export type Break = {
+  id: string;
+  status: string;
+  cause: string;
+  gateway_operation: string;
+  resolution?: string;
+  checkout?: string;
+  seller?: string;
+  gateway?: { amount: number };
+};
 export type Tally = { count: number; amount: number };
 export type Run = {
   id: string;
@@ -123,6 +138,10 @@ export type Script = {
   planted: { kind: string; operation: string }[];
   /** From the start of a backup until its restored cluster starts. */
   lost?: { from: number; to: number };
+  /** From the start of `recover --resume` until every node knows of it. */
+  resumed?: { from: number; to: number };
+  /** Captures and refunds that failed late, as they were before. */
+  failed: Operation[];
 };
 
 export type Evidence = Script & {

@@ -53,11 +53,9 @@ export class Follower {
   }
 }
 
-/** Adds a webhook, and returns the growing list of its deliveries. @param {Rig} rig */
-export async function receiveWebhooks(rig) {
+/** Adds a webhook, whose deliveries go into the list. @param {Rig} rig @param {{id: string, signed: boolean}[]} deliveries */
+export async function receiveWebhooks(rig, deliveries) {
   const key = randomBytes(24);
-  /** @type {{id: string, signed: boolean}[]} */
-  const deliveries = [];
   const receiver = http.createServer(async (post, response) => {
     const body = await text(post).catch(() => undefined);
     if (body === undefined) return;
@@ -69,7 +67,6 @@ export async function receiveWebhooks(rig) {
   receiver.listen(rig.webhookPort, rig.host);
   const url = `http://${rig.host}:${rig.webhookPort}/`;
   await rig.api("PUT", "/v1/webhooks/check", { url, secret: `whsec_${key.toString("base64")}` });
-  return deliveries;
 }
 
 /** @param {Rig} rig @param {string} path @param {string} field @returns {Promise<any[]>} */
@@ -98,7 +95,16 @@ export async function settlementFeed(rig) {
   return rows;
 }
 
-const TYPES = ["authorization", "capture", "void", "refund", "payout", "chargeback", "payout_return"];
+export const ASKED_TYPES = ["authorization", "capture", "void", "refund", "payout"];
+const TYPES = [
+  ...ASKED_TYPES,
+  "chargeback",
+  "payout_return",
+  "chargeback_reversal",
+  "fee",
+  "bank_transfer",
+  "reserve_hold",
+];
 const STATUSES = ["pending", "succeeded", "declined"];
 
 /** The simulated gateway's true record, from version 1 of its binary pages. @param {Rig} rig */

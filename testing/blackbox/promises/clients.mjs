@@ -1,8 +1,7 @@
 // Promises about the answers that clients get.
 import { isDeepStrictEqual } from "node:util";
 import { tamper, tamperFinal } from "../facts.mjs";
-import { SETTLE_MS } from "../stage.mjs";
-import { isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
+import { SETTLE_MS, isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
 
 /** @import { Body, Call, Pledge } from "../types.js" */
 
@@ -18,7 +17,9 @@ const MAY_BECOME = {
 const TOO_LATE = { cancel: "already_completed", capture: "already_compensated" };
 
 /** @param {Call} call */
-const isAlreadyPaid = ({ status, answer }) => status === 409 && answer.code === "already_paid";
+const isTurnedAway = ({ status, answer }) =>
+  status === 409 && ["already_paid", "never_made"].includes(answer.code ?? "");
+const HOLD_MS = 7 * 86_400_000;
 
 /** @param {Body} body */
 const meaning = ({ shopper, currency, seller, amount, legs }) => ({
@@ -117,20 +118,20 @@ export const CLIENT_PROMISES = [
     }),
   },
   {
-    name: "A payout that gets `already_paid` is neither saved nor booked",
+    name: "A transfer that gets `already_paid` or `never_made` is neither saved nor booked",
     check(facts, expect) {
-      for (const { path } of facts.calls.filter(isAlreadyPaid)) {
+      for (const { path } of facts.calls.filter(isTurnedAway)) {
         const since = facts.evidence.lost?.to ?? 0;
         const puts = facts.callsOn(path).filter(({ verb, sent }) => verb === "put" && sent >= since);
         // Another copy may have come when the balance covered it.
-        if (!puts.every((call) => isAlreadyPaid(call) || isRefusal(call))) continue;
+        if (!puts.every((call) => isTurnedAway(call) || isRefusal(call))) continue;
         expect(!facts.evidence.finals[path] && facts.entriesOf(path).length === 0, path, puts);
       }
     },
     spoil: ({ calls, evidence }) => ({
       finals: {
         ...evidence.finals,
-        ...Object.fromEntries(calls.filter(isAlreadyPaid).map(({ path }) => [path, { status: "failed" }])),
+        ...Object.fromEntries(calls.filter(isTurnedAway).map(({ path }) => [path, { status: "failed" }])),
       },
     }),
   },
@@ -143,6 +144,8 @@ export const CLIENT_PROMISES = [
         else if (isUnknown(call)) expect(answer.retriable && answer.code === "outcome_unknown", call);
         else if (verb === "put" && answer.code === "already_paid")
           expect(status === 409 && facts.namesItsLostPayout(call), call);
+        else if (verb === "put" && answer.code === "never_made")
+          expect(status === 409 && facts.wasNeverMade(call), call);
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
         else if (verb === "balance" || verb === "trial") expect(status === 200, call);
@@ -167,6 +170,27 @@ export const CLIENT_PROMISES = [
         evidence.calls,
         (call) => call.verb === "cancel" && isOk(call),
         () => ({ status: 409 }),
+      ),
+    }),
+  },
+  {
+    name: "A hold says when it ends, and waits for its capture or cancel",
+    check(facts, expect) {
+      for (const { path, body } of facts.saved.filter(({ body }) => body?.capture === "manual")) {
+        const released = Math.min(facts.asked(path, "capture"), facts.asked(path, "cancel"));
+        const authorized = facts.heard(path, ({ status }) => status === "authorized");
+        for (const { sent, done, answer } of facts.callsOn(path).filter(isOk)) {
+          if (sent > authorized && done < released) expect(answer.status === "authorized", path, body, answer);
+          const { hold_expires_at: ends, created_at: created = "" } = answer;
+          if (ends) expect(Date.parse(ends) - Date.parse(created) === HOLD_MS, path, answer);
+        }
+      }
+    },
+    spoil: ({ evidence }) => ({
+      calls: tamper(
+        evidence.calls,
+        ({ answer }) => answer.hold_expires_at,
+        ({ answer }) => ({ answer: { ...answer, hold_expires_at: answer.created_at } }),
       ),
     }),
   },

@@ -36,10 +36,11 @@ export const FEED_PROMISES = [
       const { eventTail } = facts.evidence;
       const outcomes = eventTail.items
         .map((event, index) => ({ ...event, index }))
-        .filter(({ type }) => /^(checkout|refund|payout)\./.test(type));
+        .filter(({ type }) => /^(checkout|refund|payout)\./.test(type) && type !== "refund.returned");
       const eventsOf = group(outcomes, subjectOf);
       for (const { path, type, final } of facts.saved) {
-        const due = (final.status === "returned" ? ["paid", "returned"] : [final.status]).map((is) => `${type}.${is}`);
+        const returns = facts.moved(path, "payout_return").map(() => "returned");
+        const due = (final.status === "returned" ? ["paid", ...returns] : [final.status]).map((is) => `${type}.${is}`);
         const events = eventsOf(path);
         const types = events.map((event) => event.type);
         const isInTime = cameInTime(eventTail, events[0]?.index ?? 0, facts.heard(path));

@@ -1,6 +1,7 @@
 // Promises about what really happened at the gateway.
 import { creditTo, pathOf, tamper, tamperFinal } from "../facts.mjs";
 import { group, sum } from "../tools.mjs";
+import { ASKED_TYPES } from "../witnesses.mjs";
 
 /** @import { Facts } from "../facts.mjs" */
 /** @import { Answer, Operation, Pledge } from "../types.js" */
@@ -18,7 +19,7 @@ const CAUSES = {
 };
 
 /** @param {Operation} operation */
-const isLateFact = ({ type }) => type === "chargeback" || type === "payout_return";
+export const isLateFact = ({ type }) => !ASKED_TYPES.includes(type);
 /** @param {Operation} operation */
 const isCapture = ({ type, status }) => type === "capture" && status === "succeeded";
 
@@ -40,7 +41,12 @@ function checkoutIsTrue(facts, path, { status, currency, legs = [], capture }) {
     return isTaken && captures.length === legs.length && refunds.length === 0;
   }
   const noHold = holds.every((hold) => hold.amount === captured || voids.some(({ parent }) => parent === hold.id));
-  return noHold && sum(refunds, ({ amount }) => amount) === captured;
+  /** Charged-back money counts as returned. @param {Operation} each */
+  const isReturned = (each) => {
+    const rest = each.amount - facts.totalUnder(each, "refund");
+    return rest >= 0 && rest <= facts.totalUnder(each, "chargeback");
+  };
+  return noHold && captures.every(isReturned);
 }
 
 /** @type {Pledge[]} */
@@ -92,11 +98,14 @@ export const GATEWAY_PROMISES = [
   },
   {
     name: "3 Clearing equals the settlement feed, operation by operation",
-    check({ evidence: { feed, journal } }, expect) {
-      const rows = feed.map(({ id, currency, type, amount }) => ({
-        key: `${id} ${currency}`,
-        net: type === "capture" || type === "payout_return" ? amount : -amount,
-      }));
+    check({ evidence: { feed, failed, journal } }, expect) {
+      // A late failure has no row, and takes its operation's back.
+      const rows = [...feed, ...failed.map((each) => ({ ...each, amount: -each.amount }))].map(
+        ({ id, currency, type, amount }) => ({
+          key: `${id} ${currency}`,
+          net: ["refund", "payout", "chargeback", "fee"].includes(type) ? -amount : amount,
+        }),
+      );
       const postings = journal.map((entry) => ({
         key: `${entry.gateway_operation} ${entry.currency}`,
         net: creditTo(entry, "gateway:clearing"),
@@ -111,7 +120,7 @@ export const GATEWAY_PROMISES = [
     name: "Each planted break is found once with its cause, and no false one",
     check({ evidence: { planted, breaks, operations, lost }, breaksOf }, expect) {
       for (const { kind, operation } of planted) {
-        const found = breaksOf(operation).filter(({ cause }) => cause !== "over_refunded");
+        const found = breaksOf(operation).filter(({ cause }) => !cause.endsWith("_refunded"));
         expect(
           found.length === 1 && found[0]?.cause === CAUSES[kind] && found[0]?.status === "open",
           kind,
@@ -119,13 +128,16 @@ export const GATEWAY_PROMISES = [
           found,
         );
       }
-      const [byId, childrenOf] = [group(operations, ({ id }) => id), group(operations, ({ parent }) => parent)];
-      for (const found of breaks) {
+      const byId = group(operations, ({ id }) => id);
+      for (const { id } of operations.filter(({ type }) => type === "reserve_hold")) {
+        expect(breaksOf(id).filter(({ cause }) => cause === "unknown_row").length === 1, id, breaksOf(id));
+      }
+      // The promises about late facts judge the other two causes.
+      for (const found of breaks.filter(({ cause }) => !cause.endsWith("_refunded"))) {
         const [operation] = byId(found.gateway_operation);
-        const givenBack = childrenOf(operation?.parent).filter(({ status }) => status === "succeeded");
         const isTrue =
-          found.cause === "over_refunded"
-            ? sum(givenBack, ({ amount }) => amount) > (byId(operation?.parent)[0]?.amount ?? Infinity)
+          found.cause === "unknown_row"
+            ? operation?.type === "reserve_hold"
             : planted.some((each) => each.operation === found.gateway_operation) ||
               (lost && (operation?.decided ?? 0) > lost.from);
         expect(isTrue, found, operation);
@@ -134,21 +146,13 @@ export const GATEWAY_PROMISES = [
     spoil: ({ evidence }) => ({ breaks: tamper(evidence.breaks, ({ cause }) => cause === "wrong_amount") }),
   },
   {
-    name: "A chargeback or returned payout is booked once, to its seller",
-    check(facts, expect) {
-      const { operations, lateFacts, journal, finals } = facts.evidence;
-      const entriesFor = group(journal, (entry) => entry.gateway_operation);
-      for (const fact of operations.filter(isLateFact)) {
-        const entries = entriesFor(fact.id);
-        const credited = sum(entries, (entry) => creditTo(entry, `seller:${fact.seller}:payable`));
-        const wasRefunded = facts.breaksOf(fact.id).some(({ cause }) => cause === "over_refunded");
-        const isBorne =
-          fact.type === "chargeback"
-            ? credited === -fact.amount || (wasRefunded && credited <= 0 && credited > -fact.amount)
-            : credited === fact.amount && finals[pathOf(fact) ?? ""]?.status === "returned";
-        expect(isBorne && lateFacts.filter((each) => each.gateway_operation === fact.id).length === 1, fact, entries);
+    name: "A restored cluster sends no refund or payout until it is resumed",
+    check({ evidence: { lost, resumed, operations } }, expect) {
+      for (const each of operations.filter(({ payout, refund }) => lost && (payout || refund))) {
+        if (!isLateFact(each))
+          expect(each.created < (lost?.to ?? 0) || each.created > (resumed?.from ?? Infinity), each);
       }
     },
-    spoil: ({ evidence }) => ({ lateFacts: evidence.lateFacts.slice(1) }),
+    spoil: ({ evidence: { lost } }) => ({ lost: lost && { ...lost, to: lost.from } }),
   },
 ];

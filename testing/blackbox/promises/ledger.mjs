@@ -56,15 +56,26 @@ function entriesDue(facts, { path, type, final, seller = "", of }) {
   const entries = (kinds, leg) => kinds.map((kind) => describe({ kind, currency, postings: postingsFor(kind, leg) }));
   if (status === "completed") return legs.flatMap((leg) => entries(["sale"], leg));
   if (type === "checkout") {
-    const captured = legs.filter((leg) => facts.moved(path, "capture").some((each) => each.seller === leg.seller));
-    return captured.flatMap((leg) => entries(["capture_held", "capture_reversed"], leg));
+    return facts.moved(path, "capture").flatMap((capture) => {
+      const leg = legs.find((each) => each.seller === capture.seller) ?? { seller, amount, fee, tax };
+      const reversals = facts.moved(path, "refund").filter(({ parent }) => parent === capture.id);
+      return [
+        ...entries(["capture_held"], leg),
+        ...reversals.flatMap(({ amount }) => entries(["capture_reversed"], { ...leg, amount })),
+      ];
+    });
   }
   if (status === "failed" && reason !== "declined") return [];
-  const steps = ["reserved", status === "failed" ? "failed" : "paid", ...(status === "returned" ? ["returned"] : [])];
-  return entries(
-    steps.map((step) => `${type}_${step}`),
-    { seller, amount, fee, tax },
-  );
+  const returns = facts.moved(path, "payout_return");
+  return [
+    ...entries([`${type}_reserved`, `${type}_${status === "failed" ? "failed" : "paid"}`], {
+      seller,
+      amount,
+      fee,
+      tax,
+    }),
+    ...returns.flatMap(({ amount }) => entries(["payout_returned"], { seller, amount, fee, tax })),
+  ];
 }
 
 /** Each account's postings, with the times between which they were posted. @param {Facts} facts */

@@ -109,7 +109,7 @@ export const READING_PROMISES = [
       for (const { subject, first, ids, entries } of soundReadings(facts, "checkout", expect)) {
         /** Sales are listed once it is completed. @param {Entry} entry */
         const isDue = (entry) =>
-          (first.final && /^(sale|capture_)/.test(entry.kind)) ||
+          (first.final && /^(sale|capture_held|capture_reversed)/.test(entry.kind)) ||
           (!/^(sale|break_)/.test(entry.kind) && wasKnown(first, entry));
         const missed = entriesOf(subject).find((entry) => !ids.has(entry.id) && isDue(entry));
         const isCurrent = first.final || facts.heard(`/v1/checkouts/${subject}`) > first.sent;
