@@ -18,6 +18,19 @@ public record Webhook(
     private static final String PREFIX = "webhook:";
     private static final int VERSION = 1;
 
+    /** What release 0.2 stored for a webhook that was given no types, and so wants those that came later too. */
+    private static final List<String> ALL_TYPES_OF_0_2 = List.of(
+            "checkout.completed",
+            "checkout.compensated",
+            "refund.succeeded",
+            "refund.failed",
+            "payout.paid",
+            "payout.failed",
+            "payout.returned",
+            "chargeback.booked",
+            "break.opened",
+            "break.resolved");
+
     public static String settingName(String id) {
         return PREFIX + id;
     }
@@ -36,16 +49,23 @@ public record Webhook(
     public String settingValue() {
         Encoder out = new Encoder().number(VERSION).text(url.toString()).list(types, (type, to) -> to.text(type));
         out.text(sealedSecret).number(createdAtMs).list(starts, (start, to) -> to.number(start));
+        // Release 0.2 neither writes nor reads this.
+        out.flag(types.equals(Event.TYPES));
         return Base64.getEncoder().encodeToString(out.toBytes());
     }
 
-    private static Webhook parse(String id, String value) {
+    static Webhook parse(String id, String value) {
         Decoder in = new Decoder(Base64.getDecoder().decode(value));
         int version = in.count();
         if (version != VERSION) {
             throw MalformedException.unknown("webhook version", version);
         }
-        return new Webhook(
-                id, URI.create(in.text()), in.list(Decoder::text), in.text(), in.number(), in.list(Decoder::number));
+        URI url = URI.create(in.text());
+        List<String> types = in.list(Decoder::text);
+        String sealedSecret = in.text();
+        long createdAtMs = in.number();
+        List<Long> starts = in.list(Decoder::number);
+        boolean wantsAll = in.remaining() > 0 ? in.flag() : types.equals(ALL_TYPES_OF_0_2);
+        return new Webhook(id, url, wantsAll ? Event.TYPES : types, sealedSecret, createdAtMs, starts);
     }
 }
