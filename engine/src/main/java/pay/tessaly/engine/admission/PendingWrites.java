@@ -94,10 +94,13 @@ public final class PendingWrites {
         }
     }
 
-    /** The write waited for an election, which says nothing of the load. The new leader may be further away,
-     * and the lost node's clients are on their way here, so the pace is given time to catch up. */
+    /**
+     * The write waited for an election, which says nothing of the load. It counts towards the pace, or the room would
+     * shrink just when the lost node's clients are on their way here. The new leader may be further away, too.
+     */
     public synchronized void leaderChanged() {
         waiting--;
+        saves.add(1);
         electedMs = updatedMs;
         baselineMs = Math.max(baselineMs, TARGET_DELAY_MS);
         refused.set(0);

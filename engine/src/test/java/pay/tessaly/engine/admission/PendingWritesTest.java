@@ -58,7 +58,7 @@ class PendingWritesTest {
     void theClientsOfAFailedNodeGetInAfterALongElection() {
         ClusterModel node = warm(40_000, 1, 20_000);
         node.failOver(1000);
-        node.offer(20_000, 1300);
+        node.offer(20_000, 1100);
         assertThat(node.offer(30_000, 10_000).acceptedShare()).isEqualTo(1);
     }
 
