@@ -94,8 +94,16 @@ class BackupIT {
             assertThat(tpay(0, "recover", url)).contains("1 lost payouts", "still paused");
             List<String> named = column(admin, "/v1/reconciliation/breaks?limit=1000&status=all", "breaks", _ -> true);
             assertThat(named).hasSizeGreaterThan(1);
-            assertThat(Stream.concat(named.stream(), booked(admin).stream()).distinct())
-                    .containsExactlyInAnyOrderElementsOf(moved);
+            List<String> namedAndBooked = new ArrayList<>(moved);
+            namedAndBooked.addAll(column(
+                    admin,
+                    "/v1/journal?limit=1000",
+                    "entries",
+                    entry -> entry.path("kind").asString().equals("payout_paid")
+                            && entry.path("payout").asString().equals("late")));
+            assertThat(Stream.concat(named.stream(), booked(admin).stream()))
+                    .as("only the payout that was recovered is both")
+                    .containsExactlyInAnyOrderElementsOf(namedAndBooked);
 
             IntStream.range(0, checkouts.get()).parallel().forEach(number -> checkOut(admin, number));
             assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)

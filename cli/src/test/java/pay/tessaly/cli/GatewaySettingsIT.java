@@ -56,6 +56,10 @@ class GatewaySettingsIT {
                 SmallCluster.await(
                         "n3 says why it isn't ready",
                         () -> cluster.api(3).get("/readyz").text().contains("has another settlement feed"));
+                for (int number = 0; number < 10; number++) {
+                    cluster.complete(1, "beside-the-misled-" + number);
+                }
+                assertThat(cluster.api(3).get("/readyz").isOk()).isFalse();
                 misled.process().destroyForcibly().waitFor();
             }
             record.dump(operation -> assertThat(operation).isNull());

@@ -139,7 +139,11 @@ class WalTest {
         Wal wal = open(0, written.summary(), Runnable::run);
         List<Long> kept = new ArrayList<>(recovered);
         assertThat(gaps).hasSize(1);
-        assertThat(kept).isSorted().hasSizeBetween(RECORDS - (how.equals("flip") ? 1 : 6), RECORDS);
+        assertThat(kept)
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .isSubsetOf(numbers(0, RECORDS))
+                .hasSizeBetween(RECORDS - (how.equals("flip") ? 1 : 6), RECORDS);
 
         append(wal, RECORDS, 2 * RECORDS);
         open(0);

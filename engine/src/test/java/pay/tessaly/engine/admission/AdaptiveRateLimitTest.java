@@ -16,12 +16,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdaptiveRateLimitTest {
     private static final int STEP_MS = 20;
 
+    /** A node whose share is below this lifts its limit for trials, which cost refusals. */
+    private static final int FEW_PER_S = 20;
+
     private record Result(double acceptedPerS, double refusedShare) {}
 
     private final Random random = new Random(1);
     private List<AdaptiveRateLimit> nodes = List.of();
     private double[] retries = {};
     private double tokens;
+    private boolean refusedComeBack = true;
 
     private void start(int count) {
         nodes = Stream.generate(AdaptiveRateLimit::new).limit(count).toList();
@@ -45,7 +49,7 @@ class AdaptiveRateLimitTest {
             for (int i = 0; i < calls.length; i++) {
                 int accepted = round(calls[i] * acceptedShare);
                 tokens -= accepted;
-                retries[i] += calls[i] - accepted;
+                retries[i] += refusedComeBack ? calls[i] - accepted : 0;
                 sent += calls[i];
                 refused += calls[i] - accepted;
                 nodes.get(i).pass(STEP_MS);
@@ -60,14 +64,23 @@ class AdaptiveRateLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 100", "3, 3000", "3, 160000", "100, 160000"})
-    void theRateFollowsTheCapacityDownAndUp(int count, int capacity) {
+    @CsvSource({
+        "3, 100, true",
+        "3, 3000, true",
+        "3, 160000, true",
+        "100, 160000, true",
+        "3, 3000, false",
+        "3, 160000, false",
+        "100, 160000, false"
+    })
+    void theRateFollowsTheCapacityDownAndUp(int count, int capacity, boolean withRetries) {
+        refusedComeBack = withRetries;
         start(count);
         for (double part : new double[] {1, 0.4, 2, 1}) {
             run(4 * capacity, part * capacity, 0, 20);
             Result settled = run(4 * capacity, part * capacity, 0, 120);
             assertThat(settled.acceptedPerS()).isGreaterThan(0.9 * part * capacity);
-            assertThat(settled.refusedShare()).isLessThan(0.1);
+            assertThat(settled.refusedShare()).isLessThan(part * capacity / count < FEW_PER_S ? 0.1 : 0.05);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,17 +29,28 @@ class FeedReadingTest {
     }
 
     @Test
-    void aChargebackThatASearchFindsStandsForItsCapture() {
+    void aChargebackThatASearchFindsLeadsToItsCapture() {
+        References references = new References("test");
+        var call =
+                new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "op_hold", "");
+        String reference = references.reference(call.ref());
         String found = """
-                {"operations": [{"id": "op_back", "type": "chargeback", "status": "succeeded", "parent": "op_capture"}]}""";
+                {"operations": [{"id": "op_back", "type": "chargeback", "reference": "%s", "status": "succeeded", "parent": "op_capture"}]}""";
+        String capture = """
+                {"id": "op_capture", "type": "capture", "reference": "%s", "status": "succeeded", "amount": 5, "currency": "USD", "parent": "op_hold"}""";
+        Function<String, HttpGateway> showing = body ->
+                new HttpGateway(List.of(answering(body)), "key", references, new CallTimeouts(new SteppedLoop()));
         List<GatewayResult> seen = new ArrayList<>();
 
-        new HttpGateway(List.of(answering(found)), "key", new References("test"), new CallTimeouts(new SteppedLoop()))
-                .search(
-                        new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "", ""),
-                        seen::add);
+        showing.apply(found.formatted("another")).search(call, seen::add);
+        showing.apply(found.formatted(reference)).search(call, seen::add);
+        showing.apply(capture.formatted(reference)).read(call, "op_capture", seen::add);
 
-        assertThat(seen).containsExactly(new GatewayResult.Decided(true, "op_capture"));
+        assertThat(seen)
+                .containsExactly(
+                        GatewayResult.Nothing.MISMATCH,
+                        new GatewayResult.Pending("op_capture"),
+                        new GatewayResult.Decided(true, "op_capture"));
     }
 
     @ParameterizedTest

@@ -157,6 +157,10 @@ public final class Restores implements Scenario {
 
     /** The lost sales are still missing, so no balance may be higher than it was. */
     private void resume(Map<String, Long> payableBefore) {
+        for (String kind : List.of("payouts", "refunds")) {
+            Reply shortcut = client.await("POST", "/v1/intake/" + kind + "/resume", "");
+            Violation.unless(shortcut.status() == 409, "%s resumed without a recovery: %s", kind, shortcut);
+        }
         time.count("forgotten payouts", steps.resume("{}").number("booked"));
         payable()
                 .forEach((seller, payable) -> Violation.unless(

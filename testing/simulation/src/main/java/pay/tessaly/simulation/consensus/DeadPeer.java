@@ -1,8 +1,10 @@
 package pay.tessaly.simulation.consensus;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
@@ -22,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 public final class DeadPeer implements Scenario {
     private static final long MINUTE_MS = 60_000;
     private static final long SERVING_MS = 5000;
+    private static final int SAVES = 3;
 
     /** What a node allows itself on SIGTERM. */
     private static final long STOPPING_MS = 5000;
@@ -32,6 +35,9 @@ public final class DeadPeer implements Scenario {
     private final Machine restarted;
     private final Machine third;
     private boolean lossy;
+
+    /** Packets that the cut held up may still bring the last writes to the third node, so not all need be lost. */
+    private List<Integer> beforeTheReturn = List.of();
 
     private DeadPeer(World world) {
         this.world = world;
@@ -130,12 +136,33 @@ public final class DeadPeer implements Scenario {
         expectService("forced starts on an old disk");
         save("kept");
         time.passMs(SERVING_MS);
+        beforeTheReturn = statuses("lost");
+        time.count("checkouts lost by a forced start", Collections.frequency(beforeTheReturn, 404));
     }
 
     private void save(String name) {
-        for (int number = 0; number < 3; number++) {
-            world.client().await("PUT", "/v1/checkouts/" + name + number + "?wait=5", Probe.CHECKOUT);
+        for (int number = 0; number < SAVES; number++) {
+            Reply reply = world.client().await("PUT", "/v1/checkouts/" + name + number + "?wait=5", Probe.CHECKOUT);
+            Violation.unless(reply.isSuccess(), "%s%d wasn't saved: %s", name, number, reply);
         }
+    }
+
+    /** The abandoned node's return neither undoes what was saved without it, nor brings back what was given up. */
+    @Override
+    public void inspect() {
+        if (lossy) {
+            List<Integer> now = statuses("lost");
+            Violation.unless(now.equals(beforeTheReturn), "the lost ones got %s, and now %s", beforeTheReturn, now);
+            Violation.unless(statuses("kept").stream().allMatch(status -> status == 200), "a later one is gone");
+        }
+    }
+
+    private List<Integer> statuses(String name) {
+        return IntStream.range(0, SAVES)
+                .mapToObj(number -> world.client()
+                        .await("GET", "/v1/checkouts/" + name + number, "")
+                        .status())
+                .toList();
     }
 
     private void forceStartWithout(Machine gone) {

@@ -137,6 +137,7 @@ final class LateFacts {
      */
     void checkLegBreaks(List<JsonNode> breaks) {
         List<String> expected = new ArrayList<>();
+        List<String> causes = new ArrayList<>();
         List<String> cameBack = new ArrayList<>();
         List<OperationRecord> all = world.gateway().operations();
         for (OperationRecord capture : all) {
@@ -154,6 +155,9 @@ final class LateFacts {
                                 each.type() == OperationType.CHARGEBACK_REVERSAL || failed.containsKey(each.id()))) {
                     cameBack.add(leg);
                 }
+                family.stream()
+                        .filter(each -> each.type().isStartedByGateway() || failed.containsKey(each.id()))
+                        .forEach(each -> causes.add(leg + ' ' + each.id()));
                 if (kept < 0
                         || (kept > 0 && cameBack.contains(leg) && isCompensated(requireNonNull(capture.checkout())))) {
                     expected.add(leg + (kept < 0 ? " over_refunded " : " under_refunded ") + Math.abs(kept));
@@ -164,6 +168,10 @@ final class LateFacts {
         for (JsonNode each : breaks) {
             String leg =
                     each.path("checkout").asString() + ' ' + each.path("seller").asString();
+            Violation.unless(
+                    causes.contains(leg + ' ' + each.path("gateway_operation").asString()),
+                    "a break doesn't name a late fact of its leg: %s",
+                    each);
             if (!each.path("resolution").asString("").equals("matched") || !cameBack.contains(leg)) {
                 found.add(leg + ' ' + each.path("cause").asString() + ' ' + each.at("/gateway/amount"));
             }
