@@ -31,6 +31,15 @@ import pay.tessaly.base.MalformedException;
  * nonce and the feature levels that it can work at, then its address with a signature over that, the other's nonce and its own side.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+    /** @param process drawn at random by each run of a node. Release 0.2 neither sends nor reads it */
+    record Identity(String address, long process) {
+        static final long UNKNOWN = 0;
+
+        static Identity draw(String address) {
+            return new Identity(address, RANDOM.nextLong(1, Long.MAX_VALUE));
+        }
+    }
+
     static final int MAX_FRAME_BYTES = 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
@@ -39,21 +48,21 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long TIMEOUT_S = 10;
 
     private final SecretKeySpec secret;
-    private final String ownAddress;
+    private final Identity own;
     private final FeatureLevel required;
     private final boolean dialled;
-    private final BiConsumer<Channel, String> onProven;
+    private final BiConsumer<Channel, Identity> onProven;
     private final byte[] nonce = new byte[16];
     private boolean answered;
 
     Handshake(
             SecretKeySpec secret,
-            String ownAddress,
+            Identity own,
             FeatureLevel required,
             boolean dialled,
-            BiConsumer<Channel, String> onProven) {
+            BiConsumer<Channel, Identity> onProven) {
         this.secret = secret;
-        this.ownAddress = ownAddress;
+        this.own = own;
         this.required = required;
         this.dialled = dialled;
         this.onProven = onProven;
@@ -83,7 +92,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             long theyRequire = in.number();
             byte[] challenge = in.bytes();
             checkLevels(theyRequire, in.remaining() > 0 ? in.number() : FeatureLevel.V0_2.number());
-            send(context, new Encoder().text(ownAddress).bytes(sign(dialled, challenge, ownAddress)));
+            send(context, new Encoder().text(own.address).bytes(sign(dialled, challenge, own.address)).number(own.process));
             return;
         }
         String address = in.text();
@@ -91,7 +100,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             throw new GeneralSecurityException("its TPAY_CLUSTER_SECRET differs");
         }
         context.pipeline().remove(this);
-        onProven.accept(context.channel(), address);
+        onProven.accept(context.channel(), new Identity(address, in.remaining() > 0 ? in.number() : Identity.UNKNOWN));
     }
 
     private void checkLevels(long theyRequire, long theySupport) {

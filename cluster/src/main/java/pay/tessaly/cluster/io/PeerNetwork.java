@@ -46,7 +46,10 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
-/** TCP between nodes. Each loop dials a peer when it first has a packet for it, and packets flow only that way. */
+/**
+ * TCP between nodes. Each loop dials a peer when it first has a packet for it. Once two have dialled each other, both use
+ * one of the two connections. TCP's acknowledgements then ride on packets, where each would have been a segment.
+ */
 public final class PeerNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final String FRAMES = "frames";
@@ -60,7 +63,7 @@ public final class PeerNetwork implements Network {
     private static final int IDLE_S = 600;
 
     /** Beyond these, packets are dropped. Whoever needs an answer asks again. */
-    private static final int MAX_UNSENT_BYTES = 16 << 20;
+    private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
     private static final int MAX_PACKETS_WHILE_DIALLING = 64;
 
@@ -72,7 +75,13 @@ public final class PeerNetwork implements Network {
 
         @Nullable
         Channel proven;
+
+        /** Who answered at the address. */
+        Handshake.@Nullable Identity peer;
     }
+
+    /** A connection that a peer dialled from the loop with the same number. */
+    private record Accepted(Channel channel, Handshake.Identity peer) {}
 
     /** Mutual TLS. The handshake over the cluster's secret still follows. */
     public record Tls(SslContext accepting, SslContext dialling) {}
@@ -84,17 +93,20 @@ public final class PeerNetwork implements Network {
     private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
 
     private volatile Supplier<FeatureLevel> requiredLevel = () -> FeatureLevel.V0_2;
-    private final String ownAddress;
+    private final Handshake.Identity own;
     private final SecretKeySpec secret;
     private final List<Map<String, Link>> linksByLoop;
+    private final List<Map<String, Accepted>> acceptedByLoop;
+    private volatile BiConsumer<String, byte[]> receiver = (_, _) -> {};
 
     public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Tls tls) {
         this.tls = tls;
         this.loops = loops;
-        this.ownAddress = ownAddress;
+        own = Handshake.Identity.draw(ownAddress);
         this.secret = new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256");
         linksByLoop =
                 loops.stream().<Map<String, Link>>map(_ -> new HashMap<>()).toList();
+        acceptedByLoop = loops.stream().<Map<String, Accepted>>map(_ -> new HashMap<>()).toList();
     }
 
     /** Reads {@code HOST:PORT}, without looking the host up. */
@@ -112,21 +124,22 @@ public final class PeerNetwork implements Network {
     }
 
     public void listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
+        this.receiver = receiver;
         var bound = new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(pipeline(null, (channel, from) -> {
+                .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT)
+                .childHandler(pipeline(null, (channel, peer) -> {
                     forget(channel);
-                    channel.pipeline().addLast(new Packets(packet -> {
+                    receive(channel, packet -> {
                         if (packet.length == 1) {
-                            moveTo(loops.get(Byte.toUnsignedInt(packet[0]) % loops.size()), channel);
+                            moveTo(Byte.toUnsignedInt(packet[0]), new Accepted(channel, peer));
                         } else {
-                            receiver.accept(from, packet);
+                            receiver.accept(peer.address(), packet);
                         }
-                    }));
-                    // Last, since the old decoder hands on what came behind the proof there and then.
-                    channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
+                    });
                 }))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -136,9 +149,57 @@ public final class PeerNetwork implements Network {
         }
     }
 
+    private static void receive(Channel channel, Consumer<byte[]> packets) {
+        channel.pipeline().addLast(new Packets(packets));
+        // Last, since the old decoder hands on what came behind the proof there and then.
+        channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
+    }
+
     /** A dialler first names its loop, in one byte. Most of what it sends is for the same loop here. */
-    private static void moveTo(EventLoop loop, Channel channel) {
-        channel.deregister().addListener(_ -> loop.register(channel));
+    private void moveTo(int loop, Accepted accepted) {
+        Channel channel = accepted.channel;
+        channel.deregister().addListener(_ -> loops.get(loop % loops.size()).register(channel).addListener(_ -> {
+            if (loop < loops.size()) {
+                loops.get(loop).execute(() -> offer(loop, accepted));
+            }
+        }));
+    }
+
+    private void offer(int loop, Accepted accepted) {
+        String address = accepted.peer.address();
+        acceptedByLoop.get(loop).put(address, accepted);
+        accepted.channel.closeFuture().addListener(_ -> acceptedByLoop.get(loop).remove(address, accepted));
+        share(loop, address);
+    }
+
+    /**
+     * The one with the higher number gives up its own connection. Anyone may claim an address, such as a node's stale
+     * double, so the other connection must come from the very process that this node's own dialling reached.
+     */
+    private void share(int loop, String address) {
+        Link link = linksByLoop.get(loop).get(address);
+        Accepted accepted = acceptedByLoop.get(loop).get(address);
+        if (link != null
+                && link.proven != null
+                && accepted != null
+                && accepted.peer.equals(link.peer)
+                && accepted.peer.process() != Handshake.Identity.UNKNOWN
+                && accepted.peer.process() < own.process()) {
+            Channel spare = link.proven;
+            acceptedByLoop.get(loop).remove(address);
+            use(accepted.channel, loop, address, link);
+            // What was written to it has arrived by then, or never will.
+            loops.get(loop).schedule(() -> spare.close(), UNACKNOWLEDGED_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void use(Channel channel, int loop, String address, Link link) {
+        link.proven = channel;
+        channel.closeFuture().addListener(_ -> {
+            if (channel.equals(link.proven)) {
+                redialLater(loop, address, link);
+            }
+        });
     }
 
     @Override
@@ -161,7 +222,7 @@ public final class PeerNetwork implements Network {
             InetSocketAddress found = resolve(peer);
             loops.get(loop).execute(() -> {
                 if (found.isUnresolved()) {
-                    redialLater(loop, address);
+                    redialLater(loop, address, link);
                 } else {
                     connect(loop, address, found, link);
                 }
@@ -186,33 +247,37 @@ public final class PeerNetwork implements Network {
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
                 .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
-                .option(
-                        ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
-                .handler(pipeline(parse(address), (channel, _) -> {
-                    channel.pipeline().addLast(new Packets(_ -> channel.close()));
-                    link.proven = channel;
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT)
+                .handler(pipeline(parse(address), (channel, peer) -> {
+                    receive(channel, packet -> receiver.accept(peer.address(), packet));
+                    link.peer = peer;
+                    use(channel, loop, address, link);
                     send(loop, address, new byte[] {(byte) loop});
                     link.waiting.forEach(packet -> send(loop, address, packet));
                     link.waiting.clear();
+                    share(loop, address);
                 }))
                 .connect(found);
         dialled.addListener(_ -> {
             // If no socket could be made, the channel is a stand-in that never closes.
             if (dialled.isSuccess()) {
-                dialled.channel().closeFuture().addListener(_ -> redialLater(loop, address));
+                dialled.channel().closeFuture().addListener(_ -> {
+                    if (link.proven == null) {
+                        redialLater(loop, address, link);
+                    }
+                });
             } else {
-                redialLater(loop, address);
+                redialLater(loop, address, link);
             }
         });
     }
 
-    private void redialLater(int loop, String address) {
-        loops.get(loop).schedule(() -> linksByLoop.get(loop).remove(address), REDIAL_MS, TimeUnit.MILLISECONDS);
+    private void redialLater(int loop, String address, Link link) {
+        loops.get(loop).schedule(() -> linksByLoop.get(loop).remove(address, link), REDIAL_MS, TimeUnit.MILLISECONDS);
     }
 
     private ChannelInitializer<Channel> pipeline(
-            @Nullable InetSocketAddress peer, BiConsumer<Channel, String> onProven) {
+            @Nullable InetSocketAddress peer, BiConsumer<Channel, Handshake.Identity> onProven) {
         boolean dialled = peer != null;
         return new ChannelInitializer<>() {
             @Override
@@ -235,7 +300,7 @@ public final class PeerNetwork implements Network {
                                 new IdleStateHandler(0, 0, dialled ? IDLE_S : 2 * IDLE_S),
                                 new LengthFieldPrepender(LENGTH_BYTES))
                         .addLast(FRAMES, frames(Handshake.MAX_FRAME_BYTES))
-                        .addLast(new Handshake(secret, ownAddress, requiredLevel.get(), dialled, onProven));
+                        .addLast(new Handshake(secret, own, requiredLevel.get(), dialled, onProven));
             }
         };
     }
