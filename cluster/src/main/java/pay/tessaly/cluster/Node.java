@@ -38,6 +38,7 @@ import pay.tessaly.cluster.route.Inbox;
 import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.MessageBatcher;
+import pay.tessaly.cluster.route.Relay;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -57,6 +58,7 @@ public final class Node {
     private final Network network;
     private final View view = new View();
     private final List<Reactor> reactors = new ArrayList<>();
+    private final List<Relay> relays = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
     private final List<HeartbeatBatcher> heartbeatBatchers = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
@@ -81,12 +83,15 @@ public final class Node {
         self = config.self();
         network = host.network();
         clock = new ClusterClock(host.loops().getFirst(), view.health());
+        Relay.Owner owner = new Relay.Owner(self.address(), this::mayTalkTo, this::receiveRelayed);
         for (Loop loop : host.loops().stream().map(clock::on).toList()) {
             int index = reactors.size();
             MessageBatcher messageBatcher =
                     new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
-            Reactor reactor =
-                    new Reactor(index, loop, messageBatcher, new Router(index, loop, messageBatcher, view), view);
+            Relay relay = new Relay(index, loop, messageBatcher, view, owner);
+            Router router = new Router(index, loop, messageBatcher, relay, view);
+            Reactor reactor = new Reactor(index, loop, messageBatcher, router, view);
+            relays.add(relay);
             reactors.add(reactor);
             heartbeatBatchers.add(new HeartbeatBatcher(reactor));
             inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
@@ -223,10 +228,19 @@ public final class Node {
         }
     }
 
+    private boolean mayTalkTo(String address) {
+        return lineage.allows(address);
+    }
+
+    private void receiveRelayed(String sender, Message message) {
+        int reactor = reactorOf(message);
+        reactors.get(reactor).loop().execute(() -> inboxes.get(reactor).accept(sender, List.of(message)));
+    }
+
     private int reactorOf(Message message) {
         return switch (message.type()) {
             case GOSSIP, SCATTER_GATHER, LINEAGE -> 0;
-            case ANSWER -> message.target() % reactors.size();
+            case ANSWER, RELAY -> message.target() % reactors.size();
             case WRITE, READ, FETCH, PEER -> reactorOfShard.getOrDefault(message.target(), 0);
         };
     }
@@ -253,6 +267,7 @@ public final class Node {
             case GOSSIP -> membership.receive(from, message.body());
             case LINEAGE -> lineage.receive(from, message.body());
             case SCATTER_GATHER -> scatterGather.receive(from, message.body());
+            case RELAY -> relays.get(reactor.index()).receive(from, message);
             case ANSWER -> reactor.router().onAnswer(from, message.body());
             case WRITE, READ, FETCH, PEER -> replicas.get(reactor.index()).deliver(from, message);
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.MessageBatcher;
+import pay.tessaly.cluster.route.Relay;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -54,8 +55,9 @@ class FeedReaderTest {
                 pages.read(afterSeq, limit, then, failed);
             }
         };
+        Relay relay = new Relay(0, loop, messageBatcher, view, new Relay.Owner("a", _ -> true, (_, _) -> {}));
         return new FeedReader(
-                new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, view), view),
+                new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view),
                 feed,
                 Runnable::run);
     }

@@ -2,6 +2,8 @@ package pay.tessaly.cluster.route;
 
 import java.util.List;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 
 /**
  * One message inside a packet.
@@ -22,9 +24,17 @@ public record Message(Type type, int target, Decoder body) {
         /** A question for every node, or its answer. */
         SCATTER_GATHER,
         /** Shows which history a node's data has. */
-        LINEAGE;
+        LINEAGE,
+        /** Carries another message through a {@link Relay}, or checks on one. Since V0_3. */
+        RELAY;
 
         static final List<Type> ALL = List.of(values());
+    }
+
+    public static void write(Encoder packet, Type type, int target, Encodable body) {
+        int start = packet.choice(type).number(target).fixed32(0).size();
+        body.write(packet);
+        packet.fixed32At(start - Integer.BYTES, packet.size() - start);
     }
 
     public static Message read(Decoder packet) {

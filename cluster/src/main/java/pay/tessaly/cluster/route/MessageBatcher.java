@@ -8,37 +8,61 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 
-/** Gathers the messages that one reactor sends in one turn of its loop, into one packet for each node. */
+/**
+ * Gathers the messages that one reactor sends in one turn of its loop, into one packet for each node. A busy reactor of
+ * a large cluster gathers them for a {@link Pace}'s interval, so that its shards' rounds share their packets.
+ */
 public final class MessageBatcher {
     private static final int FULL_PACKET_BYTES = 1 << 20;
+
+    /** Well above what heartbeats come to. Below it, waiting would gather little. */
+    private static final double BUSY_MESSAGES_PER_S = 500;
 
     private final Loop loop;
     private final View view;
     private final BiConsumer<String, byte[]> network;
     private final Map<String, Encoder> packets = new LinkedHashMap<>();
     private final ArrayDeque<Encoder> spare = new ArrayDeque<>();
+    private final RateMeter messages;
+    private long flushedMs;
 
     public MessageBatcher(Loop loop, View view, BiConsumer<String, byte[]> network) {
         this.loop = loop;
         this.view = view;
         this.network = network;
+        flushedMs = loop.nowMs();
+        messages = new RateMeter(flushedMs);
     }
 
     public void send(String address, Message.Type type, int target, Encodable body) {
         Encoder packet = packets.get(address);
         if (packet == null) {
             if (packets.isEmpty()) {
-                loop.execute(this::flush);
+                flushSoon();
             }
             packet = (spare.isEmpty() ? new Encoder() : spare.pop()).number(view.clusterId());
             packets.put(address, packet);
         }
-        int start = packet.choice(type).number(target).fixed32(0).size();
-        body.write(packet);
-        packet.fixed32At(start - Integer.BYTES, packet.size() - start);
+        Message.write(packet, type, target, body);
+        messages.count();
         if (packet.size() >= FULL_PACKET_BYTES) {
             packets.remove(address);
             network.accept(address, packet.toBytes());
+        }
+    }
+
+    private void flushSoon() {
+        long intervalMs = Pace.intervalMs(view);
+        long waitMs = 0;
+        if (intervalMs > 0) {
+            long nowMs = loop.nowMs();
+            waitMs = messages.perS(nowMs) < BUSY_MESSAGES_PER_S ? 0 : Math.clamp(flushedMs + intervalMs - nowMs, 0, intervalMs);
+            flushedMs = nowMs + waitMs;
+        }
+        if (waitMs > 0) {
+            loop.schedule(waitMs, this::flush);
+        } else {
+            loop.execute(this::flush);
         }
     }
 

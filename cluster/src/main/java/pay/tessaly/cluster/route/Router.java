@@ -33,9 +33,13 @@ public final class Router {
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;
 
+    /** Added to the number of the calling reactor in a call that is relayed, so that its answer is too. */
+    private static final int RELAYED = 1 << 8;
+
     private final int reactor;
     private final Loop loop;
     private final MessageBatcher messageBatcher;
+    private final Relay relay;
     private final View view;
     private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
@@ -47,10 +51,11 @@ public final class Router {
     private boolean sweeping;
     private boolean releasing;
 
-    public Router(int reactor, Loop loop, MessageBatcher messageBatcher, View view) {
+    public Router(int reactor, Loop loop, MessageBatcher messageBatcher, Relay relay, View view) {
         this.reactor = reactor;
         this.loop = loop;
         this.messageBatcher = messageBatcher;
+        this.relay = relay;
         this.view = view;
         nextId = loop.random().nextLong(1L << 55);
     }
@@ -131,25 +136,44 @@ public final class Router {
     }
 
     private void send(Call call, String address) {
+        boolean relayed = mayRelay(call) && relay.takesCall(address);
         call.sends++;
         call.undecided++;
         call.address = address;
         call.overdueAtMs = loop.nowMs() + call.holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
-        messageBatcher.send(
-                address,
-                call.type,
-                call.shard(),
-                out -> out.number(reactor).number(call.id).raw(call.body, 0, call.body.length));
+        int caller = relayed ? reactor + RELAYED : reactor;
+        Encodable message = out -> out.number(caller).number(call.id).raw(call.body, 0, call.body.length);
+        if (relayed) {
+            relay.send(address, call.type, call.shard(), message);
+        } else {
+            messageBatcher.send(address, call.type, call.shard(), message);
+        }
+    }
+
+    /** What looks for a leader, or tells that this node is alive, must depend on no third node. The loss of a held read would be noticed late. */
+    private static boolean mayRelay(Call call) {
+        return call.sends == 0
+                && call.type != Message.Type.FETCH
+                && call.shard() != Shard.DIRECTORY_ID
+                && !call.circuit.isOpen()
+                && !call.isHeld()
+                && call.body.length <= Relay.MAX_MESSAGE_BYTES;
     }
 
     /** Reads the start of a call's message, and gives the way to answer it. */
     public Consumer<Answer> replyTo(String address, Decoder message) {
-        int callerReactor = message.count();
+        int caller = message.count();
         long id = message.number();
-        return answer ->
-                messageBatcher.send(address, Message.Type.ANSWER, callerReactor, out -> answer.write(out.number(id)));
+        return answer -> {
+            Encodable body = out -> answer.write(out.number(id));
+            if (caller < RELAYED || (answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES)) {
+                messageBatcher.send(address, Message.Type.ANSWER, caller % RELAYED, body);
+            } else {
+                relay.send(address, Message.Type.ANSWER, caller % RELAYED, body);
+            }
+        };
     }
 
     public void onAnswer(String from, Decoder message) {

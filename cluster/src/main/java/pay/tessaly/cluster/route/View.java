@@ -27,6 +27,7 @@ public final class View {
     private final NodeHealth health = new NodeHealth();
     private final SettingsLease settings = new SettingsLease();
     private volatile @Nullable Known known;
+    private volatile @Nullable Cells cells;
     private volatile List<Integer> reported = List.of();
 
     public boolean hasPlacement() {
@@ -35,6 +36,16 @@ public final class View {
 
     public Placement placement() {
         return requireNonNull(known).placement;
+    }
+
+    /** Worked out on first use, since only a large and busy cluster needs them. */
+    Cells cells() {
+        Cells last = cells;
+        if (last == null || last.version != placement().version()) {
+            last = new Cells(placement());
+            cells = last;
+        }
+        return last;
     }
 
     public long clusterId() {

@@ -21,6 +21,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.MessageBatcher;
+import pay.tessaly.cluster.route.Relay;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -129,8 +130,9 @@ class ScatterGatherTest {
         for (Member member : members) {
             MessageBatcher messageBatcher =
                     new MessageBatcher(loop, view, (to, packet) -> carry(member.name(), to, packet));
+            Relay relay = new Relay(0, loop, messageBatcher, view, new Relay.Owner(member.address(), _ -> true, (_, _) -> {}));
             ScatterGather scatterGather = new ScatterGather(
-                    new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, view), view),
+                    new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view),
                     member.name());
             scatterGather.offer(new Numbers(Integer.parseInt(member.name())));
             nodes.put(member.name(), scatterGather);

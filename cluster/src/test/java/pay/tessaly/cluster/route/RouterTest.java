@@ -25,7 +25,9 @@ class RouterTest {
     private final List<Sent> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final View view = new View();
-    private final Router router = new Router(0, loop, new MessageBatcher(loop, view, this::onPacket), view);
+    private final MessageBatcher batcher = new MessageBatcher(loop, view, this::onPacket);
+    private final Relay relay = new Relay(0, loop, batcher, view, new Relay.Owner("d", _ -> true, (_, _) -> {}));
+    private final Router router = new Router(0, loop, batcher, relay, view);
 
     @BeforeEach
     void write() {

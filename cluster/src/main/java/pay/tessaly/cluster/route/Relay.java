@@ -1,0 +1,162 @@
+package pay.tessaly.cluster.route;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * One reactor's part in carrying calls and answers across a large cluster: from the sender to the relay of its
+ * {@link Cells cell}, to the relay of the receiver's cell, to the receiver. A node then fills a packet for one peer,
+ * where it would send nearly empty ones to all.
+ *
+ * <p>A relay keeps nothing and passes a message on once, over four hops at most. So it can only lose, delay or reorder
+ * messages, as the network may. Consensus and gossip never use it, so it can't depose a leader or hide a node. Every hop
+ * is watched with pings. A call that is sent again goes straight, and so does its answer.
+ */
+public final class Relay {
+    /** A larger message is worth a packet of its own. */
+    static final int MAX_MESSAGE_BYTES = 8 << 10;
+
+    /** With this many calls for each peer in each interval, direct packets are full enough to be worth the hops saved. */
+    private static final double DENSE_CALLS = 1.0 / 3;
+
+    /** A relay carries its whole cell's calls, which this bounds. */
+    private static final double MAX_CALLS_PER_S = 4000;
+
+    /** How far the rate must leave its range to end relaying, since each switch may reorder messages. */
+    private static final double HYSTERESIS = 1.3;
+
+    /** What the receiver of a {@code RELAY} message is to do. */
+    private enum Kind {
+        TO_OWN_RELAY,
+        TO_FAR_RELAY,
+        TO_RECEIVER,
+        PING,
+        PONG,
+        /** From a relay that can't reach the receiver, to another of the same cell. */
+        DETOUR;
+
+        static final List<Kind> ALL = List.of(values());
+    }
+
+    /**
+     * The node around a relay.
+     *
+     * @param mayTalkTo whether messages may pass between this node and another
+     * @param recipient takes a message that has arrived, with its first sender
+     */
+    public record Owner(String address, Predicate<String> mayTalkTo, BiConsumer<String, Message> recipient) {}
+
+    private final int reactor;
+    private final Loop loop;
+    private final MessageBatcher messageBatcher;
+    private final View view;
+    private final Owner owner;
+    private final RelayMonitor monitor;
+    private final RateMeter calls;
+    private boolean relaying;
+
+    public Relay(int reactor, Loop loop, MessageBatcher messageBatcher, View view, Owner owner) {
+        this.reactor = reactor;
+        this.loop = loop;
+        this.messageBatcher = messageBatcher;
+        this.view = view;
+        this.owner = owner;
+        monitor = new RelayMonitor(owner.address, this::ping);
+        calls = new RateMeter(loop.nowMs());
+    }
+
+    /** Counts a new call, and says whether it should be relayed. */
+    boolean takesCall(String address) {
+        long intervalMs = Pace.intervalMs(view);
+        if (intervalMs == 0 || address.equals(owner.address)) {
+            return false;
+        }
+        calls.count();
+        double perS = calls.perS(loop.nowMs());
+        double leastPerS = 1000.0 / intervalMs;
+        double mostPerS = Math.min(MAX_CALLS_PER_S, leastPerS * DENSE_CALLS * view.placement().members().size());
+        double slack = relaying ? HYSTERESIS : 1;
+        relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
+        return relaying && view.placement().featureLevel().atLeast(FeatureLevel.V0_3);
+    }
+
+    /** Sends a message through the relays that are fit, if any are. */
+    void send(String address, Message.Type type, int target, Encodable body) {
+        if (owner.mayTalkTo.test(address)) {
+            toRelay(Kind.TO_OWN_RELAY, owner.address, address, out -> Message.write(out, type, target, body));
+        }
+    }
+
+    /** A hop that has no fit relay, or that would lead back, is left out. */
+    private void toRelay(Kind hop, String sender, String receiver, Encodable message) {
+        List<String> relays = view.cells().relaysOf(hop == Kind.TO_OWN_RELAY ? sender : receiver);
+        String relay = monitor.choose(relays, loop.nowMs());
+        if (receiver.equals(relay)) {
+            pass(receiver, Kind.TO_RECEIVER, sender, receiver, message);
+        } else if (relay != null && !relay.equals(owner.address) && !relay.equals(sender)) {
+            pass(relay, hop, sender, receiver, message);
+        } else if (hop == Kind.TO_OWN_RELAY) {
+            toRelay(Kind.TO_FAR_RELAY, sender, receiver, message);
+        } else {
+            toReceiver(sender, receiver, message);
+        }
+    }
+
+    /** A link that only this node has lost mustn't part the receiver from everyone. */
+    private void toReceiver(String sender, String receiver, Encodable message) {
+        String detour = null;
+        List<String> relays = view.cells().relaysOf(receiver);
+        if (relays.contains(owner.address) && !monitor.answers(receiver, loop.nowMs())) {
+            List<String> others = relays.stream()
+                    .filter(relay -> !relay.equals(owner.address) && !relay.equals(receiver))
+                    .toList();
+            detour = monitor.choose(others, loop.nowMs());
+        }
+        if (detour == null) {
+            pass(receiver, Kind.TO_RECEIVER, sender, receiver, message);
+        } else {
+            pass(detour, Kind.DETOUR, sender, receiver, message);
+        }
+    }
+
+    private void pass(String next, Kind hop, String sender, String receiver, Encodable message) {
+        messageBatcher.send(
+                next, Message.Type.RELAY, reactor, out -> message.write(out.choice(hop).text(sender).text(receiver)));
+    }
+
+    private void ping(String relay) {
+        messageBatcher.send(relay, Message.Type.RELAY, reactor, out -> out.choice(Kind.PING).number(loop.nowMs()));
+    }
+
+    /** Takes a {@code RELAY} message. Its target is the sender's reactor, which the answer to a ping must find. */
+    public void receive(String from, Message message) {
+        Decoder in = message.body();
+        switch (in.choice(Kind.ALL)) {
+            case TO_OWN_RELAY -> toRelay(Kind.TO_FAR_RELAY, in.text(), in.text(), in::copyRest);
+            case TO_FAR_RELAY -> toReceiver(in.text(), in.text(), in::copyRest);
+            case DETOUR -> {
+                String sender = in.text();
+                String receiver = in.text();
+                pass(receiver, Kind.TO_RECEIVER, sender, receiver, in::copyRest);
+            }
+            case TO_RECEIVER -> {
+                String sender = in.text();
+                Message carried = Message.read(in.skipText());
+                if (owner.mayTalkTo.test(sender)) {
+                    owner.recipient.accept(sender, carried);
+                }
+            }
+            case PING -> {
+                long pingedMs = in.number();
+                messageBatcher.send(
+                        from, Message.Type.RELAY, message.target(), out -> out.choice(Kind.PONG).number(pingedMs));
+            }
+            case PONG -> monitor.onPong(from, in.number(), loop.nowMs());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package pay.tessaly.simulation.network;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Plays a sale with the same rate for each node, and counts the packets between nodes that a checkout costs. */
+public final class PacketCensus implements Scenario {
+    private static final int CHECKOUTS_A_NODE_PER_S = 125;
+    private static final int MAX_PACKETS_A_CHECKOUT = 16;
+    private static final long WARM_MS = 1500;
+    private static final long MEASURED_MS = 1000;
+    private static final List<Integer> CART_SIZES = List.of(1, 2, 2, 3, 3, 4, 4, 5, 6, 10);
+
+    private final World world;
+    private final Timeline time;
+    private final Map<String, Long> counts = new TreeMap<>();
+    private final Map<Machine, Long> handled = new HashMap<>();
+    private final Set<List<Machine>> links = new HashSet<>();
+    private final List<Long> completionsMs = new ArrayList<>();
+    private int checkouts;
+    private boolean selling = true;
+    private boolean counting;
+
+    public static Shape shape(int nodes) {
+        return new Shape(nodes, 0, 1, 0, 0, 16 << 20, 86_400_000, 0);
+    }
+
+    public PacketCensus(World world) {
+        this.world = world;
+        time = world.time();
+        time.passMs(1000);
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 100, \"p99\": 100}}"));
+        world.machines().forEach(_ -> time.repeat(1000 / CHECKOUTS_A_NODE_PER_S, () -> selling, this::checkOut));
+        time.passMs(WARM_MS);
+
+        int before = checkouts;
+        counting = true;
+        world.wires().censorWith(this::count);
+        time.passMs(MEASURED_MS);
+        world.wires().censorWith((_, _, packet) -> packet);
+        counting = false;
+        selling = false;
+        int sold = checkouts - before;
+        time.passMs(1000);
+        report(sold);
+    }
+
+    private void checkOut() {
+        String path = "/v1/checkouts/c" + checkouts++;
+        String legs = IntStream.range(0, time.any(CART_SIZES))
+                .mapToObj(leg -> "{\"seller\": \"s" + leg + '-' + time.random().nextInt(10_000) + "\", \"amount\": 1000}")
+                .collect(Collectors.joining(","));
+        String order = "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
+        boolean timed = counting && time.chance(0.05);
+        world.client().call("PUT", timed ? path + "?wait=5" : path, order, reply -> {
+            Violation.unless(reply.isSuccess(), "a checkout wasn't accepted: %s", reply);
+            if (timed) {
+                completionsMs.add((reply.receivedUs() - reply.sentUs()) / 1000 - 200);
+            }
+            read(path);
+            read(path);
+        });
+        if (time.chance(0.1)) {
+            read("/v1/accounts/" + (time.chance(0.02) ? "platform:fees" : "seller:s0-" + checkouts + ":payable") + "?currency=USD");
+        }
+    }
+
+    private void read(String target) {
+        time.afterMs(time.random().nextLong(300), () -> world.client().call("GET", target, "", _ -> {}));
+    }
+
+    private byte[] count(Machine from, Machine to, byte[] packet) {
+        List<Message> messages = Packets.messages(packet);
+        messages.forEach(message -> counts.merge(message.type() + " messages", 1L, Long::sum));
+        boolean replicates = messages.stream().anyMatch(message -> message.type() == Message.Type.PEER);
+        counts.merge(replicates ? "packets with consensus" : "packets without consensus", 1L, Long::sum);
+        handled.merge(from, 1L, Long::sum);
+        handled.merge(to, 1L, Long::sum);
+        links.add(List.of(from, to));
+        return packet;
+    }
+
+    private void report(int sold) {
+        long packets = handled.values().stream().mapToLong(Long::longValue).sum() / 2;
+        counts.put("packets", packets);
+        counts.forEach((what, count) -> time.count(what + " for 100 checkouts", 100 * count / sold));
+        time.count("peers a node", links.size() / world.machines().size());
+        time.count("packets a second to and from the busiest node", 1000 * Collections.max(handled.values()) / MEASURED_MS);
+        Collections.sort(completionsMs);
+        time.count("ms added to the gateway's, at the median", completionsMs.get(completionsMs.size() / 2));
+        time.count("ms added to the gateway's, at most", completionsMs.getLast());
+        Violation.unless(packets <= (long) MAX_PACKETS_A_CHECKOUT * sold, "%s checkouts cost %s packets", sold, packets);
+    }
+}
