@@ -24,7 +24,7 @@ public final class Router {
     /** Under the five seconds after which clients give up. */
     static final long DEADLINE_MS = 4000;
 
-    private static final long OVERDUE_MS = 1000;
+    private static final long OVERDUE_MS = 800;
     private static final long SWEEP_MS = 20;
 
     /** An election takes less. After this long without a leader, calls are refused at once. */

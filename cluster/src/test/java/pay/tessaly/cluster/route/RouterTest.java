@@ -53,7 +53,7 @@ class RouterTest {
     @ParameterizedTest
     @MethodSource("verdicts")
     void nothingIsRefusedWhileAnEarlierCopyIsAbout(Answer answer, Class<?> whileAbout) {
-        loop.pass(1100);
+        loop.pass(900);
         answer(answer);
         assertThat(sent).hasSize(2);
         assertThat(answers).singleElement().isInstanceOf(whileAbout);
@@ -70,7 +70,7 @@ class RouterTest {
 
     @Test
     void aSilentLeaderThatItsPeersStillNameCostsLittleTime() {
-        loop.pass(1050);
+        loop.pass(850);
         answer(new Answer.NotLeader(0));
         loop.pass(350);
         assertThat(sent).extracting(Sent::address).containsExactly("a", "b", "a", "b");
@@ -81,7 +81,7 @@ class RouterTest {
         for (int more = 0; more < 99; more++) {
             router.write(0, out -> out.number(1), answers::add);
         }
-        loop.pass(1100);
+        loop.pass(900);
         assertThat(sent).hasSize(101);
 
         loop.pass(2000);
