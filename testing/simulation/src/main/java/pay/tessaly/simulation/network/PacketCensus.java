@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
@@ -33,6 +35,8 @@ public final class PacketCensus implements Scenario {
     private final Map<Machine, Long> handled = new HashMap<>();
     private final Set<List<Machine>> links = new HashSet<>();
     private final List<Long> completionsMs = new ArrayList<>();
+    private final Set<Integer> ledgers;
+    private long atLedgerLeaders;
     private int checkouts;
     private boolean selling = true;
     private boolean counting;
@@ -44,6 +48,7 @@ public final class PacketCensus implements Scenario {
     public PacketCensus(World world) {
         this.world = world;
         time = world.time();
+        ledgers = world.placement().orElseThrow().shards(ShardKinds.LEDGER).stream().map(Shard::id).collect(Collectors.toSet());
         time.passMs(1000);
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 100, \"p99\": 100}}"));
         world.machines().forEach(_ -> time.repeat(1000 / CHECKOUTS_A_NODE_PER_S, () -> selling, this::checkOut));
@@ -92,6 +97,9 @@ public final class PacketCensus implements Scenario {
         counts.merge(replicates ? "packets with consensus" : "packets without consensus", 1L, Long::sum);
         handled.merge(from, 1L, Long::sum);
         handled.merge(to, 1L, Long::sum);
+        if (to.node().view().replicas().keySet().stream().anyMatch(shard -> ledgers.contains(shard) && to.leads(shard))) {
+            atLedgerLeaders += messages.size();
+        }
         links.add(List.of(from, to));
         return packet;
     }
@@ -102,6 +110,7 @@ public final class PacketCensus implements Scenario {
         counts.forEach((what, count) -> time.count(what + " for 100 checkouts", 100 * count / sold));
         time.count("peers a node", links.size() / world.machines().size());
         time.count("packets a second to and from the busiest node", 1000 * Collections.max(handled.values()) / MEASURED_MS);
+        time.count("messages a second to a ledger leader's node", 1000 * atLedgerLeaders / MEASURED_MS / Math.min(ledgers.size(), world.machines().size()));
         Collections.sort(completionsMs);
         time.count("ms added to the gateway's, at the median", completionsMs.get(completionsMs.size() / 2));
         time.count("ms added to the gateway's, at most", completionsMs.getLast());
