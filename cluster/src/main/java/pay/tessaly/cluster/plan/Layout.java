@@ -37,14 +37,15 @@ public final class Layout {
             added.add(new Shard(shards.size() + index, kind, index, assignments, index % Shard.REPLICAS, null));
         }
         added.forEach(shard -> shard.assignments().forEach(assignment -> earlier.add(assignment.node(), 1)));
-        shards.addAll(Leaders.balance(
-                added,
-                (shard, replicaId) -> new Leaders.Place(
-                        requireNonNull(members.get(shard.node(replicaId))), Leaders.Place.ANY_REACTOR),
-                (_, _) -> true));
+        shards.addAll(added);
     }
 
     public List<Shard> shards() {
-        return List.copyOf(shards);
+        return List.copyOf(Leaders.balance(
+                shards,
+                members.size(),
+                (shard, replicaId) -> new Leaders.Place(
+                        requireNonNull(members.get(shard.node(replicaId))), Leaders.Place.ANY_REACTOR),
+                (_, _) -> true));
     }
 }

@@ -12,13 +12,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.LeaderWeights;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
  * Evens out the preferred leaders of one kind: over reactors, since one full reactor limits the whole cluster, and then over
  * nodes. A reactor with too many may share no shard with one that has too few, so leadership is passed along chains.
+ * A reactor that leads a shard of a scarce kind counts as having that shard's {@link LeaderWeights weight} already.
  */
 final class Leaders {
     /** Small enough that a node's share only breaks ties between reactors. */
@@ -49,10 +52,14 @@ final class Leaders {
     private final List<Shard> shards;
     private final List<List<Place>> places;
     private final BiPredicate<Shard, Member> mayLead;
+    private final Map<Place, Integer> burdens;
     private final Tally byNode = new Tally();
     private final Map<Place, Set<Integer>> led = new LinkedHashMap<>();
 
-    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
+    /** @param shards all of one kind, in the order of their indexes */
+    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead, Map<Place, Integer> burdens) {
+        this.burdens = burdens;
+        burdens.forEach((place, weight) -> byNode.add(place.node.name(), weight));
         this.shards = new ArrayList<>(shards);
         this.mayLead = mayLead;
         places = shards.stream()
@@ -62,10 +69,29 @@ final class Leaders {
                 .toList();
     }
 
-    /** @param shards all of one kind, in the order of their indexes */
+    /** Balances each kind, the heaviest first, so that the lighter ones can make way for it. */
     static List<Shard> balance(
-            List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
-        Leaders leaders = new Leaders(shards, placeOf, mayLead);
+            List<Shard> shards, int nodes, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
+        LeaderWeights weights = new LeaderWeights(shards, nodes);
+        List<List<Shard>> kinds = new ArrayList<>(shards.stream()
+                .collect(Collectors.groupingBy(Shard::kind, LinkedHashMap::new, Collectors.toList()))
+                .values());
+        kinds.sort(Comparator.comparingInt(kind -> -weights.of(kind.getFirst().kind())));
+        List<Shard> balanced = new ArrayList<>(shards);
+        Map<Place, Integer> burdens = new HashMap<>();
+        for (List<Shard> kind : kinds) {
+            for (Shard shard : balanceKind(new Leaders(kind, placeOf, mayLead, burdens))) {
+                balanced.set(shard.id(), shard);
+                if (weights.of(shard.kind()) > 0) {
+                    burdens.merge(placeOf.apply(shard, shard.preferred()), weights.of(shard.kind()), Integer::sum);
+                }
+            }
+        }
+        return balanced;
+    }
+
+    private static List<Shard> balanceKind(Leaders leaders) {
+        List<Shard> shards = List.copyOf(leaders.shards);
         shards.forEach(shard -> leaders.count(shard, 1));
         shards.forEach(leaders::replaceIfUnfit);
         boolean improved = true;
@@ -135,13 +161,17 @@ final class Leaders {
     }
 
     private double costOfOneMore(Place place) {
-        return (place.reactor == Place.ANY_REACTOR ? 0 : ledAt(place).size())
+        return (place.reactor == Place.ANY_REACTOR ? 0 : load(place))
                 + NODE_WEIGHT * byNode.costOfOneMore(place.node);
     }
 
     private double gainOfOneLess(Place place) {
-        return (place.reactor == Place.ANY_REACTOR ? 0 : ledAt(place).size() - 1)
+        return (place.reactor == Place.ANY_REACTOR ? 0 : load(place) - 1)
                 + NODE_WEIGHT * byNode.gainOfOneLess(place.node);
+    }
+
+    private int load(Place place) {
+        return ledAt(place).size() + burdens.getOrDefault(place, 0);
     }
 
     private Set<Integer> ledAt(Place place) {

@@ -60,13 +60,7 @@ public final class Planner {
                 consider(shards.get(id), reason);
             }
         }
-        for (String kind : placement.kinds()) {
-            List<Shard> ofKind =
-                    shards.stream().filter(shard -> shard.kind().equals(kind)).toList();
-            Leaders.balance(ofKind, this::place, (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node))
-                    .forEach(shard -> shards.set(shard.id(), shard));
-        }
-        return shards;
+        return Leaders.balance(shards, placement.members().size(), this::place, (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node));
     }
 
     /** A node outside the leaders' zone leads a shard only while none of its replicas inside can. */

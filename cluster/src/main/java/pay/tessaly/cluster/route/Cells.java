@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.cluster.placement.LeaderWeights;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 
 /**
  * Divides n nodes into cells of about √n, each within one zone, and names the few in each that may be its relay. Nodes
@@ -23,7 +25,11 @@ final class Cells {
     Cells(Placement placement) {
         version = placement.version();
         Map<String, Integer> led = new HashMap<>();
-        placement.shards().forEach(shard -> led.merge(shard.node(shard.preferred()), 1, Integer::sum));
+        LeaderWeights weights = new LeaderWeights(placement.shards(), placement.members().size());
+        for (Shard shard : placement.shards()) {
+            boolean heavy = shard.id() == Shard.DIRECTORY_ID || weights.of(shard.kind()) > 0;
+            led.merge(shard.node(shard.preferred()), heavy ? placement.shards().size() : 1, Integer::sum);
+        }
         // Relaying is work, so it goes to those that lead least. But one that leads nothing may be dead, cold or slow.
         Comparator<Member> fittestFirst = Comparator.comparing(member -> led.getOrDefault(member.name(), Integer.MAX_VALUE));
 

@@ -2,7 +2,9 @@ package pay.tessaly.cluster.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,11 +22,22 @@ class PlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5, 7, 12, 24, 100, 1000})
     void aNewClusterIsEvenAndNeedsNoMove(int size) {
-        Model model = new Model(nodes(0, size, size < 12 ? 1 : size < 100 ? 3 : 10), 2 * size, 48);
+        Model model = new Model(nodes(0, size, size < 12 ? 1 : size < 100 ? 3 : 10), 2 * size, Math.max(48, size));
 
         assertThat(Planner.plan(model.placement, model)).isEqualTo(model.placement.shards());
         assertThat(model.replicas("a").values()).hasSize(size).containsOnly(6L);
         assertThat(model.leaders("a").values()).hasSize(size).containsOnly(2L);
+    }
+
+    @Test
+    void aNodeThatLeadsAScarceShardLeadsLittleElse() {
+        List<Member> nodes = IntStream.range(0, 201).mapToObj(node -> Model.node(node, "", 1, "a", "b")).toList();
+        Model model = new Model(nodes, 402, 48);
+        assertThat(Planner.plan(model.placement, model)).isEqualTo(model.placement.shards());
+
+        Map<String, Long> light = model.leaders("a");
+        assertThat(model.leaders("b").keySet()).hasSize(48).allMatch(node -> light.getOrDefault(node, 0L) <= 1);
+        assertThat(light.values()).allMatch(count -> count <= 3);
     }
 
     @Test
@@ -189,7 +202,10 @@ class PlannerTest {
         model.settle();
 
         assertThat(model.replicas("a").values()).hasSize(900).containsOnly(6L, 7L);
-        assertThat(model.leaders("a").values()).containsOnly(2L, 3L);
+        Map<String, Long> light = new HashMap<>(model.leaders("a"));
+        assertThat(model.leadersByReactor("a").values()).containsOnly(1L);
+        light.keySet().removeAll(model.leaders("b").keySet());
+        assertThat(light.values()).hasSize(900 - 48).containsOnly(2L, 3L, 4L);
         assertThat(model.placement.shards()).allMatch(shard -> model.zones(shard) == 3);
     }
 }
