@@ -92,7 +92,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             long theyRequire = in.number();
             byte[] challenge = in.bytes();
             checkLevels(theyRequire, in.remaining() > 0 ? in.number() : FeatureLevel.V0_2.number());
-            send(context, new Encoder().text(own.address).bytes(sign(dialled, challenge, own.address)).number(own.process));
+            send(
+                    context,
+                    new Encoder()
+                            .text(own.address)
+                            .bytes(sign(dialled, challenge, own.address))
+                            .number(own.process));
             return;
         }
         String address = in.text();

@@ -106,7 +106,8 @@ public final class PeerNetwork implements Network {
         this.secret = new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256");
         linksByLoop =
                 loops.stream().<Map<String, Link>>map(_ -> new HashMap<>()).toList();
-        acceptedByLoop = loops.stream().<Map<String, Accepted>>map(_ -> new HashMap<>()).toList();
+        acceptedByLoop =
+                loops.stream().<Map<String, Accepted>>map(_ -> new HashMap<>()).toList();
     }
 
     /** Reads {@code HOST:PORT}, without looking the host up. */
@@ -158,11 +159,14 @@ public final class PeerNetwork implements Network {
     /** A dialler first names its loop, in one byte. Most of what it sends is for the same loop here. */
     private void moveTo(int loop, Accepted accepted) {
         Channel channel = accepted.channel;
-        channel.deregister().addListener(_ -> loops.get(loop % loops.size()).register(channel).addListener(_ -> {
-            if (loop < loops.size()) {
-                loops.get(loop).execute(() -> offer(loop, accepted));
-            }
-        }));
+        channel.deregister()
+                .addListener(_ -> loops.get(loop % loops.size())
+                        .register(channel)
+                        .addListener(_ -> {
+                            if (loop < loops.size()) {
+                                loops.get(loop).execute(() -> offer(loop, accepted));
+                            }
+                        }));
     }
 
     private void offer(int loop, Accepted accepted) {

@@ -57,7 +57,11 @@ final class Leaders {
     private final Map<Place, Set<Integer>> led = new LinkedHashMap<>();
 
     /** @param shards all of one kind, in the order of their indexes */
-    private Leaders(List<Shard> shards, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead, Map<Place, Integer> burdens) {
+    private Leaders(
+            List<Shard> shards,
+            BiFunction<Shard, Integer, Place> placeOf,
+            BiPredicate<Shard, Member> mayLead,
+            Map<Place, Integer> burdens) {
         this.burdens = burdens;
         burdens.forEach((place, weight) -> byNode.add(place.node.name(), weight));
         this.shards = new ArrayList<>(shards);
@@ -71,7 +75,10 @@ final class Leaders {
 
     /** Balances each kind, the heaviest first, so that the lighter ones can make way for it. */
     static List<Shard> balance(
-            List<Shard> shards, int nodes, BiFunction<Shard, Integer, Place> placeOf, BiPredicate<Shard, Member> mayLead) {
+            List<Shard> shards,
+            int nodes,
+            BiFunction<Shard, Integer, Place> placeOf,
+            BiPredicate<Shard, Member> mayLead) {
         LeaderWeights weights = new LeaderWeights(shards, nodes);
         List<List<Shard>> kinds = new ArrayList<>(shards.stream()
                 .collect(Collectors.groupingBy(Shard::kind, LinkedHashMap::new, Collectors.toList()))
@@ -161,8 +168,7 @@ final class Leaders {
     }
 
     private double costOfOneMore(Place place) {
-        return (place.reactor == Place.ANY_REACTOR ? 0 : load(place))
-                + NODE_WEIGHT * byNode.costOfOneMore(place.node);
+        return (place.reactor == Place.ANY_REACTOR ? 0 : load(place)) + NODE_WEIGHT * byNode.costOfOneMore(place.node);
     }
 
     private double gainOfOneLess(Place place) {

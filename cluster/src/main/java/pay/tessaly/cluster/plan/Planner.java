@@ -60,7 +60,11 @@ public final class Planner {
                 consider(shards.get(id), reason);
             }
         }
-        return Leaders.balance(shards, placement.members().size(), this::place, (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node));
+        return Leaders.balance(
+                shards,
+                placement.members().size(),
+                this::place,
+                (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node));
     }
 
     /** A node outside the leaders' zone leads a shard only while none of its replicas inside can. */

@@ -25,16 +25,21 @@ final class Cells {
     Cells(Placement placement) {
         version = placement.version();
         Map<String, Integer> led = new HashMap<>();
-        LeaderWeights weights = new LeaderWeights(placement.shards(), placement.members().size());
+        LeaderWeights weights =
+                new LeaderWeights(placement.shards(), placement.members().size());
         for (Shard shard : placement.shards()) {
             boolean heavy = shard.id() == Shard.DIRECTORY_ID || weights.of(shard.kind()) > 0;
             led.merge(shard.node(shard.preferred()), heavy ? placement.shards().size() : 1, Integer::sum);
         }
         // Relaying is work, so it goes to those that lead least. But one that leads nothing may be dead, cold or slow.
-        Comparator<Member> fittestFirst = Comparator.comparing(member -> led.getOrDefault(member.name(), Integer.MAX_VALUE));
+        Comparator<Member> fittestFirst =
+                Comparator.comparing(member -> led.getOrDefault(member.name(), Integer.MAX_VALUE));
 
         Map<String, List<Member>> zones = new TreeMap<>();
-        placement.members().forEach(member -> zones.computeIfAbsent(member.zone(), _ -> new ArrayList<>()).add(member));
+        placement
+                .members()
+                .forEach(member -> zones.computeIfAbsent(member.zone(), _ -> new ArrayList<>())
+                        .add(member));
         double cellSize = Math.sqrt(placement.members().size()) + 1;
         for (List<Member> zone : zones.values()) {
             int cells = Math.max(1, (int) Math.round(zone.size() / cellSize));

@@ -56,7 +56,9 @@ public final class MessageBatcher {
         long waitMs = 0;
         if (intervalMs > 0) {
             long nowMs = loop.nowMs();
-            waitMs = messages.perS(nowMs) < BUSY_MESSAGES_PER_S ? 0 : Math.clamp(flushedMs + intervalMs - nowMs, 0, intervalMs);
+            waitMs = messages.perS(nowMs) < BUSY_MESSAGES_PER_S
+                    ? 0
+                    : Math.clamp(flushedMs + intervalMs - nowMs, 0, intervalMs);
             flushedMs = nowMs + waitMs;
         }
         if (waitMs > 0) {

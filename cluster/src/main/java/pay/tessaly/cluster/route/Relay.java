@@ -79,7 +79,9 @@ public final class Relay {
         calls.count();
         double perS = calls.perS(loop.nowMs());
         double leastPerS = 1000.0 / intervalMs;
-        double mostPerS = Math.min(MAX_CALLS_PER_S, leastPerS * DENSE_CALLS * view.placement().members().size());
+        double mostPerS = Math.min(
+                MAX_CALLS_PER_S,
+                leastPerS * DENSE_CALLS * view.placement().members().size());
         double slack = relaying ? HYSTERESIS : 1;
         relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
         return relaying && view.placement().featureLevel().atLeast(FeatureLevel.V0_3);
@@ -126,11 +128,15 @@ public final class Relay {
 
     private void pass(String next, Kind hop, String sender, String receiver, Encodable message) {
         messageBatcher.send(
-                next, Message.Type.RELAY, reactor, out -> message.write(out.choice(hop).text(sender).text(receiver)));
+                next,
+                Message.Type.RELAY,
+                reactor,
+                out -> message.write(out.choice(hop).text(sender).text(receiver)));
     }
 
     private void ping(String relay) {
-        messageBatcher.send(relay, Message.Type.RELAY, reactor, out -> out.choice(Kind.PING).number(loop.nowMs()));
+        messageBatcher.send(
+                relay, Message.Type.RELAY, reactor, out -> out.choice(Kind.PING).number(loop.nowMs()));
     }
 
     /** Takes a {@code RELAY} message. Its target is the sender's reactor, which the answer to a ping must find. */
@@ -154,7 +160,10 @@ public final class Relay {
             case PING -> {
                 long pingedMs = in.number();
                 messageBatcher.send(
-                        from, Message.Type.RELAY, message.target(), out -> out.choice(Kind.PONG).number(pingedMs));
+                        from,
+                        Message.Type.RELAY,
+                        message.target(),
+                        out -> out.choice(Kind.PONG).number(pingedMs));
             }
             case PONG -> monitor.onPong(from, in.number(), loop.nowMs());
         }

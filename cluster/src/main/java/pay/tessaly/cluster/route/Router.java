@@ -168,7 +168,8 @@ public final class Router {
         long id = message.number();
         return answer -> {
             Encodable body = out -> answer.write(out.number(id));
-            if (caller < RELAYED || (answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES)) {
+            if (caller < RELAYED
+                    || (answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES)) {
                 messageBatcher.send(address, Message.Type.ANSWER, caller % RELAYED, body);
             } else {
                 relay.send(address, Message.Type.ANSWER, caller % RELAYED, body);

@@ -130,7 +130,8 @@ class ScatterGatherTest {
         for (Member member : members) {
             MessageBatcher messageBatcher =
                     new MessageBatcher(loop, view, (to, packet) -> carry(member.name(), to, packet));
-            Relay relay = new Relay(0, loop, messageBatcher, view, new Relay.Owner(member.address(), _ -> true, (_, _) -> {}));
+            Relay relay = new Relay(
+                    0, loop, messageBatcher, view, new Relay.Owner(member.address(), _ -> true, (_, _) -> {}));
             ScatterGather scatterGather = new ScatterGather(
                     new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view),
                     member.name());

@@ -36,7 +36,9 @@ class SharedConnectionTest {
             this.port = port;
             network = new PeerNetwork(List.of(group.next()), address(claimedPort), "secret", null);
             network.listen(
-                    group, new InetSocketAddress(InetAddress.getLoopbackAddress(), port), (from, _) -> senders.add(from));
+                    group,
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                    (from, _) -> senders.add(from));
             peers.add(this);
         }
 

@@ -31,7 +31,9 @@ class PlannerTest {
 
     @Test
     void aNodeThatLeadsAScarceShardLeadsLittleElse() {
-        List<Member> nodes = IntStream.range(0, 201).mapToObj(node -> Model.node(node, "", 1, "a", "b")).toList();
+        List<Member> nodes = IntStream.range(0, 201)
+                .mapToObj(node -> Model.node(node, "", 1, "a", "b"))
+                .toList();
         Model model = new Model(nodes, 402, 48);
         assertThat(Planner.plan(model.placement, model)).isEqualTo(model.placement.shards());
 

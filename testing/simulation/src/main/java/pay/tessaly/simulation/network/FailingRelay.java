@@ -52,7 +52,8 @@ public final class FailingRelay implements Scenario {
         long relayedBefore = relayed();
         Violation.unless(relayedBefore > 0, "nothing is relayed");
 
-        Machine relay = world.machine(Collections.max(relayedBy.entrySet(), Map.Entry.comparingByValue()).getKey());
+        Machine relay = world.machine(Collections.max(relayedBy.entrySet(), Map.Entry.comparingByValue())
+                .getKey());
         Wires.Censor fault = fault(failure, relay);
         long failedUs = time.nowUs();
         world.wires().censorWith(fault);
@@ -74,7 +75,8 @@ public final class FailingRelay implements Scenario {
         time.count("ms of the slowest read, after", afterMs);
         Violation.unless(duringMs <= FAILOVER_MS, "a read took %s ms", duringMs);
         Violation.unless(afterMs <= 2 * beforeMs + 30, "reads take up to %s ms, from %s", afterMs, beforeMs);
-        Violation.unless(2 * relayedAfter >= relayedBefore, "relayed messages fell from %s to %s", relayedBefore, relayedAfter);
+        Violation.unless(
+                2 * relayedAfter >= relayedBefore, "relayed messages fell from %s to %s", relayedBefore, relayedAfter);
     }
 
     private Wires.Censor fault(Failure failure, Machine relay) {
@@ -82,7 +84,10 @@ public final class FailingRelay implements Scenario {
         return (from, to, packet) -> {
             Map<Boolean, List<Message>> struck = Packets.messages(packet).stream()
                     .collect(Collectors.partitioningBy(message -> failure == Failure.CUT_OFF_FROM_ONE
-                            ? from == relay && (unreachable.isEmpty() ? tag(message) == LAST_HOP : unreachable.contains(to) && tag(message) >= 0)
+                            ? from == relay
+                                    && (unreachable.isEmpty()
+                                            ? tag(message) == LAST_HOP
+                                            : unreachable.contains(to) && tag(message) >= 0)
                             : to == relay && ASKS_FOR_RELAYING.contains(tag(message))));
             List<Message> held = struck.getOrDefault(true, List.of());
             if (held.isEmpty()) {
@@ -114,6 +119,11 @@ public final class FailingRelay implements Scenario {
     }
 
     private long slowestMs(Predicate<Reply> which) {
-        return replies.stream().filter(which).mapToLong(reply -> reply.receivedUs() - reply.sentUs()).max().orElseThrow() / 1000;
+        return replies.stream()
+                        .filter(which)
+                        .mapToLong(reply -> reply.receivedUs() - reply.sentUs())
+                        .max()
+                        .orElseThrow()
+                / 1000;
     }
 }

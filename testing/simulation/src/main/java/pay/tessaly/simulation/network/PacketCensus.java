@@ -48,7 +48,11 @@ public final class PacketCensus implements Scenario {
     public PacketCensus(World world) {
         this.world = world;
         time = world.time();
-        ledgers = world.placement().orElseThrow().shards(ShardKinds.LEDGER).stream().map(Shard::id).collect(Collectors.toSet());
+        ledgers = world.placement().orElseThrow().shards(ShardKinds.LEDGER).stream()
+                .map(Shard::id)
+                .collect(Collectors.toSet());
+        // A hand-over costs the gateway calls that are under way a retry.
+        time.passUntil(this::areLeadersInPlace, 30_000);
         time.passMs(1000);
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 100, \"p99\": 100}}"));
         world.machines().forEach(_ -> time.repeat(1000 / CHECKOUTS_A_NODE_PER_S, () -> selling, this::checkOut));
@@ -66,12 +70,19 @@ public final class PacketCensus implements Scenario {
         report(sold);
     }
 
+    private boolean areLeadersInPlace() {
+        return world.placement().orElseThrow().shards().stream()
+                .allMatch(shard -> world.machine(shard.node(shard.preferred())).leads(shard.id()));
+    }
+
     private void checkOut() {
         String path = "/v1/checkouts/c" + checkouts++;
         String legs = IntStream.range(0, time.any(CART_SIZES))
-                .mapToObj(leg -> "{\"seller\": \"s" + leg + '-' + time.random().nextInt(10_000) + "\", \"amount\": 1000}")
+                .mapToObj(
+                        leg -> "{\"seller\": \"s" + leg + '-' + time.random().nextInt(10_000) + "\", \"amount\": 1000}")
                 .collect(Collectors.joining(","));
-        String order = "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
+        String order =
+                "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
         boolean timed = counting && time.chance(0.05);
         world.client().call("PUT", timed ? path + "?wait=5" : path, order, reply -> {
             Violation.unless(reply.isSuccess(), "a checkout wasn't accepted: %s", reply);
@@ -82,7 +93,8 @@ public final class PacketCensus implements Scenario {
             read(path);
         });
         if (time.chance(0.1)) {
-            read("/v1/accounts/" + (time.chance(0.02) ? "platform:fees" : "seller:s0-" + checkouts + ":payable") + "?currency=USD");
+            read("/v1/accounts/" + (time.chance(0.02) ? "platform:fees" : "seller:s0-" + checkouts + ":payable")
+                    + "?currency=USD");
         }
     }
 
@@ -97,7 +109,8 @@ public final class PacketCensus implements Scenario {
         counts.merge(replicates ? "packets with consensus" : "packets without consensus", 1L, Long::sum);
         handled.merge(from, 1L, Long::sum);
         handled.merge(to, 1L, Long::sum);
-        if (to.node().view().replicas().keySet().stream().anyMatch(shard -> ledgers.contains(shard) && to.leads(shard))) {
+        if (to.node().view().replicas().keySet().stream()
+                .anyMatch(shard -> ledgers.contains(shard) && to.leads(shard))) {
             atLedgerLeaders += messages.size();
         }
         links.add(List.of(from, to));
@@ -109,11 +122,19 @@ public final class PacketCensus implements Scenario {
         counts.put("packets", packets);
         counts.forEach((what, count) -> time.count(what + " for 100 checkouts", 100 * count / sold));
         time.count("peers a node", links.size() / world.machines().size());
-        time.count("packets a second to and from the busiest node", 1000 * Collections.max(handled.values()) / MEASURED_MS);
-        time.count("messages a second to a ledger leader's node", 1000 * atLedgerLeaders / MEASURED_MS / Math.min(ledgers.size(), world.machines().size()));
+        time.count(
+                "packets a second to and from the busiest node",
+                1000 * Collections.max(handled.values()) / MEASURED_MS);
+        time.count(
+                "messages a second to a ledger leader's node",
+                1000
+                        * atLedgerLeaders
+                        / MEASURED_MS
+                        / Math.min(ledgers.size(), world.machines().size()));
         Collections.sort(completionsMs);
         time.count("ms added to the gateway's, at the median", completionsMs.get(completionsMs.size() / 2));
         time.count("ms added to the gateway's, at most", completionsMs.getLast());
-        Violation.unless(packets <= (long) MAX_PACKETS_A_CHECKOUT * sold, "%s checkouts cost %s packets", sold, packets);
+        Violation.unless(
+                packets <= (long) MAX_PACKETS_A_CHECKOUT * sold, "%s checkouts cost %s packets", sold, packets);
     }
 }

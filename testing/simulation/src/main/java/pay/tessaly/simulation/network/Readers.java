@@ -14,13 +14,19 @@ public final class Readers {
     private Readers() {}
 
     public static Shape shape(Timeline time) {
-        return Shape.small(time).withNodes(16, time.chance(0.5) ? 0 : 3).withShards(4, 12).withFaultyMs(6000);
+        return Shape.small(time)
+                .withNodes(16, time.chance(0.5) ? 0 : 3)
+                .withShards(4, 12)
+                .withFaultyMs(6000);
     }
 
     public static void start(World world, BooleanSupplier goOn, Consumer<Reply> onReply) {
         for (int reactor = 0; reactor < world.shape().nodes() * world.shape().reactors(); reactor++) {
             world.time()
-                    .repeat(GAP_MS, goOn, () -> world.client().call("GET", "/v1/accounts/platform:fees?currency=USD", "", onReply));
+                    .repeat(
+                            GAP_MS,
+                            goOn,
+                            () -> world.client().call("GET", "/v1/accounts/platform:fees?currency=USD", "", onReply));
         }
     }
 }

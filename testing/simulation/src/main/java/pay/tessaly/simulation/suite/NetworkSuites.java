@@ -24,13 +24,20 @@ public final class NetworkSuites {
                 failing("dead-relay", FailingRelay.Failure.DEAD),
                 failing("slow-relay", FailingRelay.Failure.SLOW),
                 failing("cut-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
-                new Listed(new Suite("relay-upgrade", time -> Readers.shape(time).withFaultyMs(3000), world -> List.of(new NoEarlyRelays(world)), FeatureLevel.V0_2), 1),
+                new Listed(
+                        new Suite(
+                                "relay-upgrade",
+                                time -> Readers.shape(time).withFaultyMs(3000),
+                                world -> List.of(new NoEarlyRelays(world)),
+                                FeatureLevel.V0_2),
+                        1),
                 new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1));
     }
 
     private static Listed census(int nodes, int quickSeeds) {
         return new Listed(
-                new Suite("packets-" + nodes, _ -> PacketCensus.shape(nodes), world -> List.of(new PacketCensus(world))),
+                new Suite(
+                        "packets-" + nodes, _ -> PacketCensus.shape(nodes), world -> List.of(new PacketCensus(world))),
                 quickSeeds);
     }
 
