@@ -65,7 +65,9 @@ public final class Views {
         if (capture.isDeclined()) {
             return "declined";
         }
-        return capture.isUnused() && checkout.reason() != Checkout.Reason.NONE ? "canceled" : "pending";
+        // An automatic checkout's captures may have left early, which only its end rules out.
+        boolean ruledOut = checkout.isFinal() || (checkout.order().manualCapture() && checkout.reason() != Checkout.Reason.NONE);
+        return capture.isWaived() || (capture.isUnused() && ruledOut) ? "canceled" : "pending";
     }
 
     public static void refund(Refund refund, JsonGenerator json) {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.function.BiConsumer;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ public final class CallDispatcher {
     private final Map<String, Integer> openVoids = new HashMap<>();
 
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
+    private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private boolean ended;
 
     public CallDispatcher(
@@ -61,10 +63,33 @@ public final class CallDispatcher {
 
     /** Takes on a call that has just been committed. */
     public void start(GatewayCall call) {
+        if (call.isBarred()) {
+            resume(call);
+        } else {
+            startUnused(call);
+        }
+    }
+
+    InFlightCall startUnused(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
         InFlightCall inFlightCall = add(call, CallSafety.Origin.NOBODY, 0);
         gatherer.opened(inFlightCall, call.ref());
         inFlightCall.startAfter(attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random()));
+        return inFlightCall;
+    }
+
+    /** Takes on a capture that has just been committed, but may have been sent early. */
+    public void resume(GatewayCall call) {
+        add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())).startAfter(0);
+    }
+
+    void onFirstHold(BiConsumer<InFlightCall, String> listener) {
+        onFirstHold = listener;
+    }
+
+    /** The gateway has answered this leader's own authorization with a hold, which is being committed. */
+    void firstHold(InFlightCall authorization, String hold) {
+        onFirstHold.accept(authorization, hold);
     }
 
     /** Takes on a call that an earlier leader may have sent. */
@@ -113,6 +138,8 @@ public final class CallDispatcher {
             }
             gatherer.release(inFlightCall);
             inFlightCall.end(true);
+            // They didn't open, so the checkout is being undone, and will look for them after its void.
+            inFlightCall.earlyCaptures.forEach(capture -> settled(capture.ref()));
         }
     }
 
@@ -178,6 +205,9 @@ public final class CallDispatcher {
 
     /** A decision is true for ever, so one that comes after the term as leader is passed on. A dead key's proof isn't. */
     void report(InFlightCall inFlightCall, Outcome outcome) {
+        if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.proposed == null) {
+            inFlightCall.proposed = outcome;
+        }
         if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
             gatherer.release(inFlightCall);
             commit(Command.settle(outcome));

@@ -83,6 +83,12 @@ final class CallSafety {
         return this;
     }
 
+    /** The gateway declines every copy from now on, so none is sent or outwaited. */
+    void bar(long nowMs) {
+        ending = Outcome.Result.DECLINED;
+        provableAtMs = nowMs + lagMs();
+    }
+
     /** Whether a copy may be sent now. If so, it counts as sent. */
     boolean trySend(long nowMs) {
         if (ending != null || nowMs >= replayUntilMs) {

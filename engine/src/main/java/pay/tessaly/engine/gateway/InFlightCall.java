@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,14 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private static final long MAX_RETRY_AFTER_MS = 5000;
 
     private final CallDispatcher dispatcher;
+
+    final CallSafety.Origin origin;
+
+    /** An authorization's, from when they are sent until they open. */
+    List<InFlightCall> earlyCaptures = List.of();
+
+    /** An authorization's first outcome to be proposed, which is the one that counts. */
+    @Nullable Outcome proposed;
 
     CaptureGatherer.@Nullable Group group;
     CallCounts.State state = CallCounts.State.ACTIVE;
@@ -53,10 +62,14 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     InFlightCall(CallDispatcher dispatcher, GatewayCall call, CallSafety.Origin origin, long ageMs) {
         super(call, dispatcher.scratch());
         this.dispatcher = dispatcher;
+        this.origin = origin;
         if (origin != CallSafety.Origin.NOBODY) {
             // Any earlier leader has stopped sending by now.
             safety = newSafety(dispatcher.loop().nowMs(), ageMs, origin);
             pendingAnswers = PollSchedule.inheritedPendingAnswers(kind, ageMs(call));
+            if (call.isBarred()) {
+                safety.bar(dispatcher.loop().nowMs());
+            }
         }
         dispatcher.scheduler().opened(this);
     }
@@ -188,13 +201,13 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
         switch (gatewayResult) {
-            case GatewayResult.Decided decided -> onDecided(decided);
+            case GatewayResult.Decided decided -> onDecided(decided, answered);
             case GatewayResult.Pending(String operation) -> onPending(operation);
             case GatewayResult.Throttled _, GatewayResult.Nothing _ -> onNoOperation(gatewayResult, answered);
         }
     }
 
-    private void onDecided(GatewayResult.Decided decided) {
+    private void onDecided(GatewayResult.Decided decided, Activity answered) {
         if (decided.succeeded() && dispatcher.canary().wantsSample(askedMs)) {
             dispatcher.canary().add(call(), dispatcher.loop().nowMs());
         }
@@ -202,8 +215,17 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             decline = decided;
             startAfter(0);
         } else {
-            dispatcher.report(this, decided.toOutcome(ref()));
+            Outcome outcome = decided.toOutcome(ref());
+            dispatcher.report(this, outcome);
+            if (answered == Activity.SENDING && decided.succeeded() && isFirstHold(outcome)) {
+                dispatcher.firstHold(this, decided.operation());
+            }
         }
+    }
+
+    /** A leader that inherited the call sends nothing early, since its predecessor may have. */
+    private boolean isFirstHold(Outcome outcome) {
+        return !over && origin == CallSafety.Origin.NOBODY && outcome.equals(proposed);
     }
 
     /**

@@ -1,26 +1,20 @@
 package pay.tessaly.engine.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.GatewayCall;
-import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 
 /**
- * Goes on searching for the authorization of a key that was given up, and voids one that turns up. Only the hold that a
- * checkout has committed is ever captured, so any other is spare. Every other kind of operation shows in the settlement
+ * Goes on searching for the authorization of a key that was given up, and releases one that turns up. Any hold but the
+ * one that a checkout has committed is spare. Every other kind of operation shows in the settlement
  * feed, where a late one becomes a break.
  *
  * <p>The checkouts to watch are in the shard's state, and a new leader starts their time anew.
@@ -33,9 +27,8 @@ public final class SpareHolds {
 
     private static final class Watch {
         final long sinceMs;
-        final Set<String> voided = new HashSet<>();
+        final Map<String, SpareHold> found = new HashMap<>();
         long dueMs;
-        int searches;
 
         Watch(long nowMs) {
             sinceMs = nowMs;
@@ -80,7 +73,6 @@ public final class SpareHolds {
         Order order = checkout.order();
         Step own = checkout.steps().authorization();
         GatewayCall call = own.call(Kind.AUTHORIZATION, id, "", order.total(), order.currency(), "");
-        watch.searches++;
         dispatcher.scheduler().gateway().searchAll(call, (gatewayResult, holds) -> {
             dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
             if (!dispatcher.mayCall()
@@ -89,35 +81,20 @@ public final class SpareHolds {
                             || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
                 return;
             }
-            List<String> spare = holds.stream()
-                    .filter(hold -> !hold.equals(own.operation()) && !watch.voided.contains(hold))
+            List<SpareHold> spare = holds.stream()
+                    .filter(hold -> !hold.equals(own.operation()))
+                    .map(hold -> watch.found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, hold)))
+                    .filter(hold -> !hold.isReleased())
                     .toList();
             long watchedMs = askedMs - watch.sinceMs;
             if (!spare.isEmpty()) {
                 dispatcher.scheduler().meters().log().lateOperation(call.ref());
-                spare.forEach(hold -> release(call, hold, watch));
+                spare.forEach(hold -> hold.proceed(checkout));
             } else if (watchedMs >= WATCH_MS) {
                 dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
             } else {
                 watch.dueMs = watch.sinceMs + Math.min(WATCH_MS, 3 * watchedMs);
             }
         });
-    }
-
-    /** A void is safe to repeat, so each search gives it a new key and nothing need be known of the last. */
-    private void release(GatewayCall authorization, String hold, Watch watch) {
-        String name = "spare-" + UUID.nameUUIDFromBytes(hold.getBytes(UTF_8));
-        var ref = new OperationRef(Kind.VOID, authorization.ref().owner(), name, watch.searches);
-        long askedMs = dispatcher.loop().nowMs();
-        dispatcher
-                .scheduler()
-                .gateway()
-                .send(new GatewayCall(ref, 0, 0, authorization.currency(), hold, "spare_hold"), gatewayResult -> {
-                    dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
-                    // The gateway never declines a void, so one that is pending will succeed.
-                    if (gatewayResult.isOperation()) {
-                        watch.voided.add(hold);
-                    }
-                });
     }
 }

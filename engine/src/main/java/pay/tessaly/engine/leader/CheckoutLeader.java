@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import pay.tessaly.engine.gateway.EarlyCaptures;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     private final EarlyCompletions completions;
     private final OutboxRelay relay;
     private final Inspector inspector;
+    private final EarlyCaptures earlyCaptures;
     private final SpareHolds spareHolds;
     private final CheckoutExpiry expiry;
     private final StepSampler steps;
@@ -47,6 +49,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
         inspector = new Inspector(orchestrator, dispatcher);
+        earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
         completions = new EarlyCompletions(context.reactor().loop(), orchestrator, watches::finishedEarly);
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
@@ -190,6 +193,15 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
                 inspector.finished(checkout);
                 completions.committed(checkout);
             }
+        }
+    }
+
+    @Override
+    void capturesOpened(Saga checkout) {
+        switch (earlyCaptures.opened((Checkout) checkout)) {
+            case UNDER_WAY -> {}
+            case UNUSED -> checkout.forEachOpenCall(this::opened);
+            case MAY_BE_USED -> checkout.forEachOpenCall(recovery == null ? dispatcher::resume : recovery::inherit);
         }
     }
 

@@ -143,6 +143,7 @@ public abstract class SagaLeader implements LeaderRole {
     void carryOut(Effect effect) {
         switch (effect) {
             case Effect.CallOpened(GatewayCall call) -> opened(call);
+            case Effect.CapturesOpened(Saga checkout) -> capturesOpened(checkout);
             case Effect.CallSettled(OperationRef ref) -> settled(ref);
             case Effect.CallOutdated(OperationRef ref) -> dispatcher.withdraw(ref);
             case Effect.SagaChanged(Saga saga) -> changed(saga);
@@ -152,7 +153,9 @@ public abstract class SagaLeader implements LeaderRole {
 
     void queued() {}
 
-    private void opened(GatewayCall call) {
+    void capturesOpened(Saga checkout) {}
+
+    void opened(GatewayCall call) {
         if (recovery == null) {
             dispatcher.start(call);
         } else {

@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -125,7 +126,8 @@ public final class Checkout implements Saga {
         if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
             context.clawbacks().review(this, leg, false, context);
         }
-        if (kind == Kind.REVERSAL && !step.hasSucceeded() && !isReversalDue(leg)) {
+        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !isReversalDue(leg))
+                || (kind == Kind.CAPTURE && wasNeverMade(step, context))) {
             step.waive();
         } else if (step.isOpen()) {
             steps.ifOpen(kind, leg, context.effects()::opened);
@@ -176,6 +178,20 @@ public final class Checkout implements Saga {
         }
     }
 
+    private boolean wasNeverMade(Step capture, Context context) {
+        return capture.isDeclined()
+                && capture.operation().isEmpty()
+                && steps.voiding().hasSucceeded()
+                && mayCaptureEarly(context.level());
+    }
+
+    /** Whether a leader may send its captures, or may have sent them, before the authorization's outcome commits. */
+    public boolean mayCaptureEarly(FeatureLevel level) {
+        return level.atLeast(FeatureLevel.V0_3)
+                && !order.manualCapture()
+                && steps.authorization().attempt() == 1;
+    }
+
     private boolean isReversalDue(int leg) {
         return steps.reversal(leg).withheldNext()
                 < order.legs().get(leg).split().amount();
@@ -205,9 +221,18 @@ public final class Checkout implements Saga {
         } while (phase != before);
     }
 
+    /** The key of a capture that may have left early is as old as the order. */
     private Phase captureLegs(Context context) {
+        boolean early = mayCaptureEarly(context.level());
         for (int leg = 0; leg < order.legCount(); leg++) {
-            steps.open(Kind.CAPTURE, leg, context);
+            if (early) {
+                steps.capture(leg).open(createdAtMs);
+            } else {
+                steps.open(Kind.CAPTURE, leg, context);
+            }
+        }
+        if (early) {
+            context.effects().capturesOpened(this);
         }
         return Phase.CAPTURING;
     }
@@ -223,12 +248,18 @@ public final class Checkout implements Saga {
         return Phase.POSTING;
     }
 
-    /** Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. */
+    /**
+     * Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. Those
+     * that may have left early are looked for only after the void, when no more can be made.
+     */
     private Phase undo(Context context) {
         if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
         for (int leg = 0; leg < order.legCount(); leg++) {
+            if (steps.capture(leg).isUnused() && steps.voiding().hasSucceeded() && mayCaptureEarly(context.level())) {
+                steps.open(Kind.CAPTURE, leg, createdAtMs, context);
+            }
             Step reversal = steps.reversal(leg);
             if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
                 post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);

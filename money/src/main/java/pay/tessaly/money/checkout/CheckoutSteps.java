@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import pay.tessaly.money.saga.OperationRef;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -85,10 +86,21 @@ public final class CheckoutSteps implements Encodable {
     }
 
     void open(Kind kind, int leg, Context context) {
-        requireNonNull(find(kind, leg)).open(context.nowMs());
+        open(kind, leg, context.nowMs(), context);
+    }
+
+    void open(Kind kind, int leg, long sinceMs, Context context) {
+        requireNonNull(find(kind, leg)).open(sinceMs);
         if (context.effects().areWanted()) {
             ifOpen(kind, leg, context.effects()::opened);
         }
+    }
+
+    /** The call that a leg's first attempt makes on this hold, whether or not the step is open. */
+    public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
+        Order.Leg sold = order.legs().get(leg);
+        var ref = new OperationRef(Kind.CAPTURE, checkout, sold.seller(), 1);
+        return new GatewayCall(ref, sinceMs, sold.split().amount(), order.currency(), hold, "");
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {
@@ -113,7 +125,7 @@ public final class CheckoutSteps implements Encodable {
                 : (kind == Kind.REVERSAL ? captures[leg] : authorization).operation();
         GatewayCall call = step.call(kind, checkout, seller, amount, order.currency(), subject);
         action.accept(
-                kind == Kind.VOID || kind == Kind.REVERSAL
+                kind == Kind.VOID || kind == Kind.REVERSAL || (kind == Kind.CAPTURE && voiding.hasSucceeded())
                         ? call.because(reason.name().toLowerCase(Locale.ROOT))
                         : call);
     }

@@ -1,13 +1,14 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.base.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
-record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks) {
+record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks, FeatureLevel level) {
     Context at(long otherMs) {
-        return new Context(otherMs, outbox, effects, clawbacks);
+        return new Context(otherMs, outbox, effects, clawbacks, level);
     }
 
     void post(Entry entry, @Nullable Checkout waiting) {

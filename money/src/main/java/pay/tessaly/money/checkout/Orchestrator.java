@@ -47,7 +47,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects, clawbacks);
+        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
         return switch (CheckoutCommand.read(command)) {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
@@ -254,7 +254,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     /** Books what the gateway says of a checkout that this shard has. */
     public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects, clawbacks);
+        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
         change(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
     }
 

@@ -4,6 +4,9 @@ package pay.tessaly.money.saga;
 public sealed interface Effect {
     record CallOpened(GatewayCall call) implements Effect {}
 
+    /** All of a checkout's captures have opened, and its leader or an earlier one may have sent them already. */
+    record CapturesOpened(Saga checkout) implements Effect {}
+
     record CallSettled(OperationRef ref) implements Effect {}
 
     /** The next attempt at this open call would be for another amount, so this one had better not be sent. */

@@ -21,6 +21,10 @@ public final class Effects {
         add(new Effect.CallOpened(call));
     }
 
+    public void capturesOpened(Saga checkout) {
+        add(new Effect.CapturesOpened(checkout));
+    }
+
     public void settled(OperationRef ref) {
         add(new Effect.CallSettled(ref));
     }

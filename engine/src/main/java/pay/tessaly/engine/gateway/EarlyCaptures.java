@@ -1,0 +1,74 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * Sends an automatic checkout's captures while its authorization's outcome commits. Their keys and amounts follow from
+ * the order, which is durable, so only the hold is new. No capture goes unseen or is made twice:
+ *
+ * <ol>
+ *   <li>They leave only on a 200 to the authorization's first key. A hold from a search, a callback or a later key may
+ *       have a twin, and the twin may be the one that commits.
+ *   <li>A second key needs the gateway's own 500 on the first ({@link CallSafety}), which proves that none left.
+ *   <li>A leader that inherited the authorization takes the captures' keys to be used, and as old as the order.
+ *   <li>A checkout that is undone before its captures open looks for them once its void has succeeded
+ *       ({@link Checkout}). So is a hold that turns up after its key was given up ({@link SpareHold}).
+ * </ol>
+ */
+public final class EarlyCaptures {
+    /** What is known of a checkout's captures at the moment that they open. */
+    public enum Keys {
+        /** The dispatcher has them already. */
+        UNDER_WAY,
+        UNUSED,
+        MAY_BE_USED
+    }
+
+    private final Orchestrator orchestrator;
+    private final CallDispatcher dispatcher;
+
+    private EarlyCaptures(Orchestrator orchestrator, CallDispatcher dispatcher) {
+        this.orchestrator = orchestrator;
+        this.dispatcher = dispatcher;
+    }
+
+    public static EarlyCaptures attach(Orchestrator orchestrator, CallDispatcher dispatcher) {
+        EarlyCaptures early = new EarlyCaptures(orchestrator, dispatcher);
+        dispatcher.onFirstHold(early::send);
+        return early;
+    }
+
+    /** The outcome is proposed already, so it is applied before any of theirs. */
+    private void send(InFlightCall authorization, String hold) {
+        if (!(orchestrator.find(authorization.ref().owner()) instanceof Checkout checkout)
+                || checkout.phase() != Checkout.Phase.AUTHORIZING
+                || !checkout.mayCaptureEarly(orchestrator.level())) {
+            return;
+        }
+        int legs = checkout.order().legCount();
+        List<InFlightCall> captures = new ArrayList<>(legs);
+        long wallMs = dispatcher.loop().wallMs();
+        for (int leg = 0; leg < legs; leg++) {
+            captures.add(dispatcher.startUnused(checkout.steps().firstCapture(leg, hold, wallMs)));
+        }
+        authorization.earlyCaptures = captures;
+    }
+
+    /** Called while the authorization's outcome is applied, before its call is closed. */
+    public Keys opened(Checkout checkout) {
+        InFlightCall authorization =
+                dispatcher.find(new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", 1));
+        if (authorization == null || authorization.origin == CallSafety.Origin.EARLIER_LEADER) {
+            return Keys.MAY_BE_USED;
+        }
+        if (authorization.earlyCaptures.isEmpty()) {
+            return Keys.UNUSED;
+        }
+        authorization.earlyCaptures = List.of();
+        return Keys.UNDER_WAY;
+    }
+}
