@@ -66,7 +66,8 @@ public final class Views {
             return "declined";
         }
         // An automatic checkout's captures may have left early, which only its end rules out.
-        boolean ruledOut = checkout.isFinal() || (checkout.order().manualCapture() && checkout.reason() != Checkout.Reason.NONE);
+        boolean ruledOut =
+                checkout.isFinal() || (checkout.order().manualCapture() && checkout.reason() != Checkout.Reason.NONE);
         return capture.isWaived() || (capture.isUnused() && ruledOut) ? "canceled" : "pending";
     }
 

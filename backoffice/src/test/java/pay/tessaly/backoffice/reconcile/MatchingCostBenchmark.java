@@ -132,6 +132,8 @@ class MatchingCostBenchmark {
         effects.drain(effect -> {
             if (effect instanceof Effect.CallOpened(GatewayCall call)) {
                 calls.add(call);
+            } else if (effect instanceof Effect.CapturesOpened opened) {
+                opened.checkout().forEachOpenCall(calls::add);
             }
         });
     }

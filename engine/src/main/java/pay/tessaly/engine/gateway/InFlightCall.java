@@ -33,7 +33,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     List<InFlightCall> earlyCaptures = List.of();
 
     /** An authorization's first outcome to be proposed, which is the one that counts. */
-    @Nullable Outcome proposed;
+    @Nullable
+    Outcome proposed;
 
     CaptureGatherer.@Nullable Group group;
     CallCounts.State state = CallCounts.State.ACTIVE;

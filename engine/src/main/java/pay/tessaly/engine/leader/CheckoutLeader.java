@@ -1,6 +1,5 @@
 package pay.tessaly.engine.leader;
 
-import pay.tessaly.engine.gateway.EarlyCaptures;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.extension.ReadBarrier;
+import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;

@@ -2,11 +2,11 @@ package pay.tessaly.money.checkout;
 
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;

@@ -2,7 +2,6 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.money.saga.OperationRef;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 

@@ -1,7 +1,7 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.base.FeatureLevel;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 

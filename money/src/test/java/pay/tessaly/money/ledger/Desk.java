@@ -103,6 +103,8 @@ public final class Desk implements Archive {
         effects.drain(effect -> {
             if (effect instanceof Effect.CallOpened(GatewayCall call)) {
                 calls.add(call);
+            } else if (effect instanceof Effect.CapturesOpened opened) {
+                opened.checkout().forEachOpenCall(calls::add);
             }
         });
         return reply;

@@ -1,0 +1,31 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Captures that leave while the authorization's outcome commits.
+plant capture-a-found-hold early-captures gateway/InFlightCall \
+  'answered == Activity.SENDING && decided.succeeded()' 'decided.succeeded()'
+plant capture-a-second-hold early-captures gateway/EarlyCaptures \
+  '!checkout.mayCaptureEarly(orchestrator.level())' false 'authorization.earlyCaptures = captures;' '' \
+  'dispatcher.startUnused(' 'send(' 'public Keys opened(' \
+  'InFlightCall send(pay.tessaly.money.saga.GatewayCall call) { dispatcher.scheduler().gateway().send(call, _ -> {}); return null; } public Keys opened('
+plant new-key-on-silence early-captures gateway/CallSafety 'gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ' ''
+plant capture-key-as-new early-captures gateway/EarlyCaptures 'return Keys.MAY_BE_USED' 'return Keys.UNUSED'
+plant undo-ignores-captures early-captures checkout/Checkout 'steps.capture(leg).isUnused() &&' 'false &&'
+plant look-before-void early-captures checkout/Checkout \
+  'isUnused() && steps.voiding().hasSucceeded()' 'isUnused() && steps.authorization().hasSucceeded() && changedAtMs > createdAtMs + 1000' \
+  'steps.open(Kind.CAPTURE, leg, createdAtMs, context);' \
+  'steps.capture(leg).open(createdAtMs); context.effects().opened(steps.firstCapture(leg, steps.authorization().operation(), 0).because("x"));'
+plant pending-is-not-made early-captures gateway/InFlightCall '-> onPending(operation);' \
+  '-> { if (call().isBarred()) onDecided(new GatewayResult.Decided(false, ""), answered); else onPending(operation); }'
+plant spare-capture-kept early-captures gateway/SpareHold 'checkout.order().manualCapture()' true
+
+# A completion that is shown before it commits.
+plant show-before-proposal early-completions leader/OutboxRelay 'leader.propose(posted);' 'leader.later(100, () -> leader.propose(posted));'
+plant successor-reads-at-once early-completions leader/CheckoutLeader '? completions.isUnconfirmed(find.key())' '? false'
+plant successor-writes-at-once early-completions leader/CheckoutLeader 'completions.isUnconfirmed(id)' false
+plant feed-skips-inherited early-completions leader/EarlyCompletions \
+  'inherited.isEmpty() || loop.nowMs() >= inheritedUntilMs' true 'proposed, inherited.isEmpty()' 'proposed, true'
+plant feed-skips-proposed early-completions leader/EarlyCompletions 'awaitingCommit.getFirst().commits <= committed' true
+plant complete-on-one-sale early-completions leader/EarlyCompletions 'salesLeft = checkout.unposted()' 'salesLeft = 1'
+plant early-version early-completions checkout/Checkout 'completed.version = version + 1' 'completed.version = version + 2'
+plant successor-finishes-later early-completions leader/OutboxRelay 'droppedUpTo[ledgerShard] < inheritedUpTo[ledgerShard]' false

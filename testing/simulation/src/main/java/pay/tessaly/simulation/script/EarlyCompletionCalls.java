@@ -1,0 +1,117 @@
+package pay.tessaly.simulation.script;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/**
+ * A client sees a checkout completed before its shard has committed that. Then the leader carries on, stalls or is
+ * deposed, while clients ask in every way. No answer may contradict the first.
+ */
+public final class EarlyCompletionCalls implements Scenario {
+    private static final String PATH = "/v1/checkouts/early";
+    private static final String ORDER = EarlyCaptureCalls.ORDER.formatted("tok", 900);
+    private static final long ASK_FOR_MS = 3000;
+
+    private enum Fate {
+        CARRIES_ON,
+        STALLS,
+        DEPOSED
+    }
+
+    private final World world;
+    private final Timeline time;
+    private final Stage stage;
+
+    public EarlyCompletionCalls(World world) {
+        this.world = world;
+        time = world.time();
+        stage = new Stage(world);
+    }
+
+    @Override
+    public void inspect() {
+        stage.settle();
+        Fate fate = time.any(List.of(Fate.values()));
+        Machine leader = stage.leader();
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 200, \"p99\": 200}}"));
+        if (fate != Fate.CARRIES_ON) {
+            stopCommitsOnceSalesLeave(leader);
+        }
+        List<Reply> first = new ArrayList<>();
+        world.client().call(leader, "PUT", PATH + "?wait=5", ORDER, first::add);
+        stage.await(() -> !first.isEmpty(), "the early answer");
+        Reply seen = first.getFirst();
+        Violation.unless(seen.text("status").equals("completed"), "the answer waited for a commit: %s", seen);
+        world.machines().forEach(machine -> machine.chargeForMessages(_ -> 0));
+        if (fate == Fate.STALLS) {
+            time.afterMs(50, () -> stage.letThrough(_ -> true));
+        }
+
+        ask(
+                "PUT",
+                PATH + "/refunds/r",
+                "{\"seller\": \"a\", \"amount\": 1}",
+                reply -> !reply.text("status").equals("failed"));
+        for (long waitedMs = 0; waitedMs < ASK_FOR_MS; waitedMs += 50) {
+            askInEveryWay(seen, fate);
+            stage.passMs(50);
+        }
+        stage.letThrough(_ -> true);
+        stage.passMs(5000);
+        Violation.unless(isSame(world.client().await("GET", PATH, ""), seen, fate), "it ends unlike %s", seen);
+        time.count("early completions whose leader " + fate, 1);
+    }
+
+    private void stopCommitsOnceSalesLeave(Machine leader) {
+        world.machines()
+                .forEach(machine -> machine.chargeForMessages(message -> {
+                    if (message.type() == Message.Type.WRITE && message.target() > Stage.SHARD) {
+                        stage.letThrough(each -> !each.involves(leader));
+                    }
+                    return 0;
+                }));
+    }
+
+    private void askInEveryWay(Reply seen, Fate fate) {
+        ask("GET", PATH, "", reply -> isSame(reply, seen, fate));
+        ask("PUT", PATH, ORDER, reply -> isSame(reply, seen, fate));
+        ask("POST", PATH + "/capture", "", reply -> isSame(reply, seen, fate));
+        ask("GET", PATH + "/timeline", "", reply -> !reply.body().toString().contains("\"authorized\""));
+        ask(
+                "GET",
+                "/v1/events",
+                "",
+                reply -> reply.body().path("more").asBoolean()
+                        || reply.body().toString().contains("checkout.completed"));
+        ask("GET", "/v1/accounts/gateway:clearing?currency=USD", "", reply -> reply.number("debits") == 1500);
+    }
+
+    /** A new leader can't know the time that was shown, and gives an earlier one. */
+    private static boolean isSame(Reply reply, Reply seen, Fate fate) {
+        int later = reply.text("finished_at").compareTo(seen.text("finished_at"));
+        return reply.text("status").equals("completed")
+                && reply.number("version") == seen.number("version")
+                && (fate == Fate.CARRIES_ON ? later == 0 : later <= 0);
+    }
+
+    private void ask(String method, String target, String json, Predicate<Reply> agrees) {
+        world.client()
+                .call(
+                        method,
+                        target,
+                        json,
+                        reply -> Violation.unless(
+                                reply.isRetriable() || (reply.isSuccess() && agrees.test(reply)),
+                                "after a client saw it completed: %s",
+                                reply));
+    }
+}
