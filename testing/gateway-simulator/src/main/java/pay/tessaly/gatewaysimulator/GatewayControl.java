@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,21 +66,48 @@ public final class GatewayControl implements AutoCloseable {
      * operation is made meanwhile.
      */
     public void dump(Consumer<OperationRecord> each) {
-        var coming = new ArrayDeque<CompletableFuture<DumpPage>>();
-        int nextPage = 0;
-        DumpPage page;
-        do {
-            while (coming.size() < PAGES_AHEAD) {
-                var call = send("GET", "/sim/operations?page=" + nextPage++, null);
-                coming.add(call.handleAsync((_, _) -> DumpPage.decode(await(call))));
+        pages(0, 1).forEach(page -> page.operations().forEach(each));
+    }
+
+    /** One of {@code shares} shares of the operations. Pages are fetched as they are iterated, a few ahead. */
+    public Iterable<DumpPage> pages(int share, int shares) {
+        return () -> new Iterator<>() {
+            private final ArrayDeque<CompletableFuture<DumpPage>> coming = new ArrayDeque<>();
+            private int nextPage = share;
+            private boolean more = true;
+
+            @Override
+            public boolean hasNext() {
+                return more;
             }
-            try {
-                page = coming.removeFirst().join();
-            } catch (CompletionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+
+            @Override
+            public DumpPage next() {
+                for (; coming.size() < PAGES_AHEAD; nextPage += shares) {
+                    var call = send("GET", "/sim/operations?page=" + nextPage, null);
+                    coming.add(call.handleAsync((_, _) -> DumpPage.decode(await(call))));
+                }
+                try {
+                    DumpPage page = coming.removeFirst().join();
+                    more = page.more();
+                    return page;
+                } catch (CompletionException e) {
+                    throw e.getCause() instanceof RuntimeException cause ? cause : e;
+                }
             }
-            page.operations().forEach(each);
-        } while (page.more());
+        };
+    }
+
+    /** Adds up to 64 KiB to a mailbox, unless that is full. */
+    public boolean offer(String mailbox, byte[] bytes) {
+        return read(
+                sendBody("POST", "/sim/mailbox?name=" + mailbox, HttpRequest.BodyPublishers.ofByteArray(bytes)),
+                Boolean.class);
+    }
+
+    /** Empties a mailbox. */
+    public byte[] take(String mailbox) {
+        return await(send("DELETE", "/sim/mailbox?name=" + mailbox, null));
     }
 
     @Override
@@ -88,14 +116,20 @@ public final class GatewayControl implements AutoCloseable {
     }
 
     private CompletableFuture<HttpResponse<byte[]>> send(String method, String target, @Nullable Object body) {
+        return sendBody(
+                method,
+                target,
+                body == null
+                        ? HttpRequest.BodyPublishers.noBody()
+                        : HttpRequest.BodyPublishers.ofByteArray(ControlJson.MAPPER.writeValueAsBytes(body)));
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> sendBody(
+            String method, String target, HttpRequest.BodyPublisher body) {
         var request = HttpRequest.newBuilder(URI.create(base + target))
                 .timeout(TIMEOUT)
                 .header("authorization", "Bearer " + key)
-                .method(
-                        method,
-                        body == null
-                                ? HttpRequest.BodyPublishers.noBody()
-                                : HttpRequest.BodyPublishers.ofByteArray(ControlJson.MAPPER.writeValueAsBytes(body)));
+                .method(method, body);
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import pay.tessaly.gatewaysimulator.GatewayControl;
+import pay.tessaly.gatewaysimulator.model.DumpPage;
 import pay.tessaly.gatewaysimulator.model.GatewayStats;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.Schedule;
@@ -17,6 +18,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.load.audit.Audit;
 import pay.tessaly.load.audit.GatewayOperation;
 import pay.tessaly.load.audit.GatewayOperation.Outcome;
+import pay.tessaly.load.exchange.Mail;
 import pay.tessaly.load.history.RunClock;
 import pay.tessaly.load.report.GatewayCounts;
 import pay.tessaly.load.workload.Workload;
@@ -70,11 +72,19 @@ final class Gateways implements AutoCloseable {
         return true;
     }
 
+    Mail mail(long runMs) {
+        return new Mail(controls, runMs);
+    }
+
     List<Audit.GatewayRecord> records(RunClock clock) {
         return controls.stream()
-                .<Audit.GatewayRecord>map(control -> reader -> {
+                .<Audit.GatewayRecord>map(control -> (share, reader) -> {
                     try {
-                        control.dump(operation -> reader.accept(onClock(operation, clock)));
+                        for (DumpPage page : control.pages(share.index(), share.count())) {
+                            for (OperationRecord operation : page.operations()) {
+                                reader.accept(onClock(operation, clock));
+                            }
+                        }
                     } catch (UncheckedIOException e) {
                         throw new IOException(e.getMessage(), e);
                     }

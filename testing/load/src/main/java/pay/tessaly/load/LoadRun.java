@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.load.audit.Audit;
 import pay.tessaly.load.audit.Outcomes;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Findings;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.RunClock;
@@ -136,6 +137,7 @@ public final class LoadRun {
                     + " before this part was ready; give a later one");
         }
         gateways.schedule(workload, base, startEpochMs, nodeUrls);
+        Peers.enrol(options.part(), gateways.mail(runMs));
         Traffic traffic = new Traffic(history, clock, nodes, loops, listener::progress);
         listener.started(clock.originNanos());
         Traffic.Measured measured = traffic.play();
@@ -150,6 +152,7 @@ public final class LoadRun {
                 history,
                 gateways.records(clock),
                 new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE),
+                Peers.enrolled(options.part(), gateways.mail(runMs)),
                 clock.skewUs());
         noteWhatWasNotPlayed(history.findings());
         return new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))

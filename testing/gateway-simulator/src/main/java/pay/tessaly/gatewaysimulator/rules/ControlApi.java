@@ -55,6 +55,11 @@ final class ControlApi {
             case "PUT /sim/key-check" -> keyCheck(body(request, KeyCheck.class));
             case "GET /sim/stats" -> json(gateway.stats());
             case "GET /sim/operations" -> dump(Query.of(request));
+            case "POST /sim/mailbox" ->
+                json(gateway.mailboxes.append(Query.of(request).text("name"), request.body()));
+            case "DELETE /sim/mailbox" ->
+                new Response(
+                        200, BINARY, gateway.mailboxes.take(Query.of(request).text("name")));
             case "GET /sim/breaks" -> json(gateway.book.feed.plant(List.of()));
             case "POST /sim/breaks" -> plant(body(request, Breaks.class));
             case "POST /sim/chargebacks" -> lateFacts.chargeBack(request);

@@ -32,6 +32,7 @@ public final class SimulatedGateway {
     final Book book;
     final TextIndex keys;
     final Counters counters = new Counters();
+    final Mailboxes mailboxes = new Mailboxes();
 
     private final long salt;
     private final byte[] authorization;

@@ -1,13 +1,14 @@
 package pay.tessaly.load.audit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import pay.tessaly.load.audit.JournalFacts.Visibility;
+import pay.tessaly.load.audit.PostedSums.Answer;
 import pay.tessaly.load.history.BalanceRead;
 import pay.tessaly.load.history.Findings;
 import pay.tessaly.load.history.JournalEntry.Posting;
@@ -28,35 +29,8 @@ final class AccountReads {
     private final Steps certain;
     private final Steps possible;
 
-    /** Debits and credits as step functions of time, known at a fixed set of moments. */
-    private static final class Steps {
-        private final long[] momentsUs;
-        private final AtomicLongArray sums;
-
-        Steps(long[] momentsUs) {
-            this.momentsUs = Arrays.stream(momentsUs).sorted().distinct().toArray();
-            sums = new AtomicLongArray(2 * this.momentsUs.length);
-        }
-
-        void add(long fromUs, Posting posting) {
-            int found = Arrays.binarySearch(momentsUs, fromUs);
-            int first = found < 0 ? -found - 1 : found;
-            if (first < momentsUs.length) {
-                sums.addAndGet(2 * first + (posting.debit() > 0 ? 0 : 1), posting.debit() + posting.credit());
-            }
-        }
-
-        void accumulate() {
-            for (int index = 2; index < sums.length(); index++) {
-                sums.addAndGet(index, sums.get(index - 2));
-            }
-        }
-
-        Totals at(long momentUs) {
-            int index = Arrays.binarySearch(momentsUs, momentUs);
-            return new Totals(sums.get(2 * index), sums.get(2 * index + 1));
-        }
-    }
+    /** By the moment of an answer: what all shares of the journal say by their entries' times alone. */
+    private final Map<Long, Answer> posted = new HashMap<>();
 
     AccountReads(List<BalanceRead> reads, List<Refusal> refusals) {
         this.reads = reads;
@@ -65,16 +39,45 @@ final class AccountReads {
         possible = new Steps(moments(BalanceRead::answeredUs, Refusal::answeredUs));
     }
 
-    private long[] moments(ToLongFunction<BalanceRead> ofRead, ToLongFunction<Refusal> ofRefusal) {
+    private LongStream moments(ToLongFunction<BalanceRead> ofRead, ToLongFunction<Refusal> ofRefusal) {
         return LongStream.concat(
-                        reads.stream().mapToLong(ofRead), refusals.stream().mapToLong(ofRefusal))
-                .toArray();
+                reads.stream().mapToLong(ofRead), refusals.stream().mapToLong(ofRefusal));
     }
 
-    void add(Posting posting, Visibility visibility) {
+    /** The moments to ask every share about. */
+    LongStream answeredUs() {
+        return possible.momentsUs();
+    }
+
+    /** Replaces what the shares will count for one of this part's postings by what this part knows of it. */
+    void claim(Posting posting, Visibility known, Visibility unclaimed) {
         // An answer in the same microsecond as a read's start may have come after it.
-        certain.add(visibility.certainUs() + 1, posting);
-        possible.add(visibility.possibleUs(), posting);
+        certain.add(known.certainUs() + 1, posting, 1);
+        possible.add(known.possibleUs(), posting, 1);
+        certain.add(unclaimed.certainUs(), posting, -1);
+        possible.add(unclaimed.possibleUs(), posting, -1);
+    }
+
+    synchronized void add(Answer ofShare) {
+        posted.merge(
+                ofShare.momentUs(),
+                ofShare,
+                (one, other) -> new Answer(
+                        one.account(),
+                        one.momentUs(),
+                        one.certain().plus(other.certain()),
+                        one.possible().plus(other.possible())));
+    }
+
+    /** An unclaimed entry is certain from before the run or never, so the shares' sum is the same at every moment. */
+    private Totals least(long sentUs, long answeredUs) {
+        Answer ofShares = posted.get(answeredUs);
+        return certain.at(sentUs).plus(ofShares == null ? Totals.ZERO : ofShares.certain());
+    }
+
+    private Totals most(long answeredUs) {
+        Answer ofShares = posted.get(answeredUs);
+        return possible.at(answeredUs).plus(ofShares == null ? Totals.ZERO : ofShares.possible());
     }
 
     /** Call it once, after the whole journal. */
@@ -91,8 +94,8 @@ final class AccountReads {
             for (; byAnswer.get(answered).answeredUs() < read.sentUs(); answered++) {
                 alreadyRead = alreadyRead.max(byAnswer.get(answered).totals());
             }
-            Totals least = certain.at(read.sentUs()).max(alreadyRead);
-            Totals most = possible.at(read.answeredUs());
+            Totals least = least(read.sentUs(), read.answeredUs()).max(alreadyRead);
+            Totals most = most(read.answeredUs());
             if (!read.totals().covers(least) || !most.covers(read.totals())) {
                 findings.broken(
                         Promise.BALANCE_READ,
@@ -102,8 +105,8 @@ final class AccountReads {
             }
         }
         for (Refusal refusal : refusals) {
-            long lowest = certain.at(refusal.sentUs()).credits()
-                    - possible.at(refusal.answeredUs()).debits();
+            long lowest = least(refusal.sentUs(), refusal.answeredUs()).credits()
+                    - most(refusal.answeredUs()).debits();
             if (lowest >= refusal.amount()) {
                 findings.broken(
                         Promise.FUNDS,

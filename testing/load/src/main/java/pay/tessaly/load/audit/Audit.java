@@ -3,28 +3,38 @@ package pay.tessaly.load.audit;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.Ledger;
 import pay.tessaly.load.history.Promise;
+import pay.tessaly.load.history.Sink;
+import pay.tessaly.load.plan.Part;
 
 /** Checks every checkout, payout and refund of a finished history. What is broken goes into the history's findings. */
 public final class Audit {
-    /** A share of the gateways' record that has all the operations of the checkouts in it. */
+    /** One gateway's record, which can be read in shares. */
     public interface GatewayRecord {
-        void read(Consumer<GatewayOperation> reader) throws IOException, InterruptedException;
+        void read(Part share, Sink<GatewayOperation> reader) throws IOException, InterruptedException;
     }
 
     private Audit() {}
 
     /** @throws IOException if a gateway's record can't be read; a ledger that can't is a broken promise */
-    public static Outcomes run(History history, List<GatewayRecord> records, Ledger ledger, long skewUs)
+    public static Outcomes run(History history, List<GatewayRecord> records, Ledger ledger, Peers peers, long skewUs)
             throws IOException, InterruptedException {
         GatewayFacts gateway = new GatewayFacts(history);
-        InParallel.run(records, record -> record.read(gateway::add));
+        // The shares make up one record only if all are read after the last part has stopped.
+        peers.awaitAll();
+        peers.shuffle(
+                GatewayOperation.class,
+                outlet -> InParallel.run(
+                        records,
+                        record -> record.read(
+                                peers.self(), operation -> outlet.send(gateway.partOf(operation), operation))),
+                gateway::add);
 
         JournalFacts journal = new JournalFacts(history, gateway, skewUs);
-        LedgerAudit books = new LedgerAudit(history, journal, ledger);
+        LedgerAudit books = new LedgerAudit(history, journal, ledger, peers);
         try {
             books.run();
         } catch (IOException e) {

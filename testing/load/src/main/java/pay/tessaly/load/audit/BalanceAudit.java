@@ -1,17 +1,24 @@
 package pay.tessaly.load.audit;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.load.audit.AccountReads.Refusal;
+import pay.tessaly.load.audit.JournalFacts.Visibility;
+import pay.tessaly.load.audit.PostedSums.Question;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Accounts;
 import pay.tessaly.load.history.BalanceRead;
 import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.JournalEntry;
+import pay.tessaly.load.history.JournalEntry.Posting;
 import pay.tessaly.load.history.Ledger.Account;
 import pay.tessaly.load.history.Reason;
 import pay.tessaly.load.history.Sightings;
@@ -56,10 +63,36 @@ final class BalanceAudit {
         return refusals;
     }
 
-    /** Null if the account was never read. */
-    @Nullable
-    AccountReads of(Account account) {
-        return byAccount.get(account);
+    /** Tells every part when this one read which account, and returns what all have told this one. */
+    List<Question> exchangeQuestions(Peers peers) throws IOException, InterruptedException {
+        List<Question> all = Collections.synchronizedList(new ArrayList<>());
+        peers.shuffle(
+                Question.class,
+                outlet -> {
+                    for (Map.Entry<Account, AccountReads> reads : byAccount.entrySet()) {
+                        for (long momentUs : reads.getValue().answeredUs().toArray()) {
+                            peers.sendToAll(outlet, new Question(peers.self().index(), reads.getKey(), momentUs));
+                        }
+                    }
+                },
+                all::add);
+        return all;
+    }
+
+    void claim(JournalEntry entry, Visibility known, Visibility unclaimed) {
+        if (known.equals(unclaimed)) {
+            return;
+        }
+        for (Posting posting : entry.postings()) {
+            AccountReads reads = byAccount.get(new Account(posting.account(), entry.currency()));
+            if (reads != null) {
+                reads.claim(posting, known, unclaimed);
+            }
+        }
+    }
+
+    void add(PostedSums.Answer answer) {
+        Objects.requireNonNull(byAccount.get(answer.account())).add(answer);
     }
 
     void check() {

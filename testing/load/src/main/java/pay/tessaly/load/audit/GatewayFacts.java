@@ -15,7 +15,7 @@ import pay.tessaly.load.history.Transfer;
 import pay.tessaly.load.plan.Ids;
 import pay.tessaly.load.plan.Plan;
 
-/** The gateway's record, folded into tables. Threads may add at once if each has all of a checkout's operations. */
+/** The gateway's record, folded into tables. Any thread may add, in any order. */
 final class GatewayFacts {
     final GatewayTrail checkouts;
     final GatewayTrail transfers;
@@ -48,7 +48,11 @@ final class GatewayFacts {
                 Sightings.never(plan.workload().client().manualCapture().share() > 0 ? plan.checkouts() : 0);
     }
 
-    void add(GatewayOperation operation) {
+    int partOf(GatewayOperation operation) {
+        return plan.ids().partOf(operation.transfer().isEmpty() ? operation.checkout() : operation.transfer());
+    }
+
+    synchronized void add(GatewayOperation operation) {
         boolean isTransfer = !operation.transfer().isEmpty();
         int number = isTransfer
                 ? plan.ids().number(operation.transfer(), history.transferCount())

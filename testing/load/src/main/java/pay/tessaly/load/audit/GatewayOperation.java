@@ -1,5 +1,6 @@
 package pay.tessaly.load.audit;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 
 /**
@@ -8,6 +9,7 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
  * @param transfer the id of the payout, or of the refund that a client asked for
  * @param workFromUs the start of the span in which the gateway was working on it
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record GatewayOperation(
         String id,
         OperationType type,

@@ -68,14 +68,14 @@ final class JournalFacts {
     }
 
     Visibility add(JournalEntry entry) {
-        String transferId = entry.payout().isEmpty() ? entry.refund() : entry.payout();
+        String transferId = transferId(entry);
         int number = transferId.isEmpty()
                 ? plan.ids().number(entry.checkout(), plan.checkouts())
                 : plan.ids().number(transferId, history.transferCount());
         EntryKind kind = EntryKind.named(entry.kind());
         if (number == Ids.OTHER_RUN) {
             strangers.add(entry.postedUs() > 0 ? 1 : 0);
-            return new Visibility(entry.postedUs() - skewUs, entry.postedUs() < -skewUs ? -NEVER : NEVER);
+            return unclaimed(entry);
         }
         if (number == Ids.OTHER_PART) {
             return unclaimed(entry);
@@ -86,8 +86,18 @@ final class JournalFacts {
         return transferId.isEmpty() ? addToCheckout(number, kind, entry) : addToTransfer(number, kind, entry);
     }
 
-    private Visibility unclaimed(JournalEntry entry) {
-        return new Visibility(entry.postedUs() - skewUs, NEVER);
+    int partOf(JournalEntry entry) {
+        String transferId = transferId(entry);
+        return plan.ids().partOf(transferId.isEmpty() ? entry.checkout() : transferId);
+    }
+
+    private static String transferId(JournalEntry entry) {
+        return entry.payout().isEmpty() ? entry.refund() : entry.payout();
+    }
+
+    /** What its time alone says. Only the part that caused an entry knows when it was acknowledged. */
+    Visibility unclaimed(JournalEntry entry) {
+        return new Visibility(entry.postedUs() - skewUs, entry.postedUs() < -skewUs ? -NEVER : NEVER);
     }
 
     private Visibility unexpected(JournalEntry entry) {

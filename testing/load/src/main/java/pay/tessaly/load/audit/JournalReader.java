@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.load.audit.JournalFacts.Visibility;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Findings;
-import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.JournalEntry;
 import pay.tessaly.load.history.JournalEntry.Posting;
 import pay.tessaly.load.history.Ledger;
@@ -18,12 +18,12 @@ import pay.tessaly.load.history.Totals;
 final class JournalReader {
     /** An account's running sums. */
     static final class Book {
-        private final @Nullable AccountReads reads;
+        private final PostedSums.@Nullable OfAccount reads;
         private long debits;
         private long credits;
         private long postings;
 
-        Book(@Nullable AccountReads reads) {
+        Book(PostedSums.@Nullable OfAccount reads) {
             this.reads = reads;
         }
 
@@ -34,42 +34,37 @@ final class JournalReader {
         long postings() {
             return postings;
         }
-
-        Book add(Book other) {
-            debits += other.debits;
-            credits += other.credits;
-            postings += other.postings;
-            return this;
-        }
     }
 
     private final int share;
     private final int shares;
     private final Findings findings;
     private final JournalFacts facts;
-    private final BalanceAudit balances;
-    private final EntryIds ids;
+    private final PostedSums posted;
+    private final EntryIds ids = new EntryIds();
     private final Map<Account, Book> books = new HashMap<>();
     private String cursor = "";
     private long entries;
 
-    JournalReader(int share, int shares, History history, JournalFacts facts, BalanceAudit balances) {
+    JournalReader(int share, int shares, Findings findings, JournalFacts facts, PostedSums posted) {
         this.share = share;
         this.shares = shares;
         this.facts = facts;
-        this.balances = balances;
-        findings = history.findings();
-        ids = new EntryIds(history.plan().part());
+        this.posted = posted;
+        this.findings = findings;
     }
 
-    void catchUp(Ledger ledger) throws IOException {
-        cursor = ledger.readJournal(share, shares, cursor, this::replay);
+    void catchUp(Ledger ledger, Peers.Outlet<JournalEntry> owners) throws IOException, InterruptedException {
+        cursor = ledger.readJournal(share, shares, cursor, entry -> {
+            replay(entry);
+            owners.send(facts.partOf(entry), entry);
+        });
     }
 
     private void replay(JournalEntry entry) {
         entries++;
         ids.add(entry.id());
-        Visibility visibility = facts.add(entry);
+        Visibility visibility = facts.unclaimed(entry);
         long difference = 0;
         boolean wellFormed = !entry.postings().isEmpty();
         for (Posting posting : entry.postings()) {
@@ -77,7 +72,7 @@ final class JournalReader {
             wellFormed &=
                     Math.min(posting.debit(), posting.credit()) == 0 && Math.max(posting.debit(), posting.credit()) > 0;
             Book book = books.computeIfAbsent(
-                    new Account(posting.account(), entry.currency()), account -> new Book(balances.of(account)));
+                    new Account(posting.account(), entry.currency()), account -> new Book(posted.of(account)));
             book.debits += posting.debit();
             book.credits += posting.credit();
             book.postings++;

@@ -1,108 +1,93 @@
 package pay.tessaly.load.audit;
 
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import pay.tessaly.load.audit.JournalReader.Book;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Findings;
 import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.JournalEntry;
 import pay.tessaly.load.history.Ledger;
-import pay.tessaly.load.history.Ledger.Account;
 import pay.tessaly.load.history.Promise;
-import pay.tessaly.load.history.Totals;
+import pay.tessaly.load.plan.Part;
 
-/** Reads the whole journal in parallel, and checks the ledger's own totals against its sums. */
+/**
+ * Reads this part's share of the journal. What holds for any entry is checked where it is read, and the entry then goes to
+ * the part that caused it, which knows what it should be.
+ */
 final class LedgerAudit {
     /** More readers than cores, since each waits for its next page. */
-    private static final int READERS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 32);
+    private static final int READERS_ALONE =
+            Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 32);
 
-    private static final int MAX_ACCOUNTS_READ = 20_000;
+    /** Parts must agree on the shares, whatever their machines. */
+    private static final int READERS_A_PART = 8;
+
     private static final long MAX_WAIT_FOR_REST_S = 120;
 
-    private final History history;
     private final Findings findings;
+    private final JournalFacts facts;
     private final Ledger ledger;
+    private final Peers peers;
     private final BalanceAudit balances;
-    private final List<JournalReader> readers;
+    private List<JournalReader> readers = List.of();
 
-    LedgerAudit(History history, JournalFacts facts, Ledger ledger) {
-        this.history = history;
+    LedgerAudit(History history, JournalFacts facts, Ledger ledger, Peers peers) {
+        this.facts = facts;
         this.ledger = ledger;
+        this.peers = peers;
         findings = history.findings();
         balances = new BalanceAudit(history);
-        readers = IntStream.range(0, READERS)
-                .mapToObj(share -> new JournalReader(share, READERS, history, facts, balances))
-                .toList();
     }
 
     void run() throws IOException, InterruptedException {
+        PostedSums posted = new PostedSums(balances.exchangeQuestions(peers));
+        Part self = peers.self();
+        int each = self.count() == 1 ? READERS_ALONE : READERS_A_PART;
+        readers = IntStream.range(0, each)
+                .mapToObj(reader -> new JournalReader(
+                        reader * self.count() + self.index(), each * self.count(), findings, facts, posted))
+                .toList();
         catchUp();
         long giveUpNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_WAIT_FOR_REST_S);
         while (!compareTotalsAtRest()) {
-            if (System.nanoTime() - giveUpNanos > 0) {
+            if (peers.any(System.nanoTime() - giveUpNanos > 0)) {
                 findings.gap("the journal kept growing, so the ledger's totals could not be compared with it");
                 break;
             }
         }
+        peers.shuffle(PostedSums.Answer.class, posted::answer, balances::add);
         balances.check();
         long repeats =
-                EntryIds.countRepeats(readers.stream().map(JournalReader::ids).toList());
+                EntryIds.countRepeats(readers.stream().map(JournalReader::ids).toList(), peers);
         if (repeats > 0) {
             findings.broken(Promise.ENTRIES, repeats + " entries have the id of another");
         }
     }
 
+    /** Those that this part read from the cluster. */
     long entries() {
         return readers.stream().mapToLong(JournalReader::entries).sum();
     }
 
+    /** A seller's entries have one reader, so they reach their part in order and on one thread. */
     private void catchUp() throws IOException, InterruptedException {
-        InParallel.run(readers, reader -> reader.catchUp(ledger));
+        peers.shuffle(
+                JournalEntry.class,
+                outlet -> InParallel.run(readers, reader -> reader.catchUp(ledger, outlet)),
+                entry -> balances.claim(entry, facts.add(entry), facts.unclaimed(entry)));
     }
 
-    /** Other parts may still be writing, so totals count only if the journal was the same before and after them. */
+    /** Something may still be writing, so totals count only if every share was the same before and after them. */
     private boolean compareTotalsAtRest() throws IOException, InterruptedException {
-        Map<Account, Book> books = new ConcurrentHashMap<>();
-        readers.parallelStream()
-                .forEach(reader -> reader.books()
-                        .forEach((account, book) ->
-                                books.compute(account, (_, sum) -> (sum == null ? new Book(null) : sum).add(book))));
-        List<Map.Entry<Account, Book>> busiest = books.entrySet().parallelStream()
-                .filter(book -> history.plan().part().owns(book.getKey().hashCode()))
-                .sorted(Comparator.comparingLong(book -> -book.getValue().postings()))
-                .limit(MAX_ACCOUNTS_READ)
-                .toList();
         long entriesBefore = entries();
-        Map<String, Totals> trialBalance = new HashMap<>(ledger.trialBalance());
-        List<Totals> shown =
-                ledger.totals(busiest.stream().map(Map.Entry::getKey).toList());
+        TotalsAudit totals = TotalsAudit.read(readers, peers, ledger);
         catchUp();
-        if (entries() != entriesBefore) {
+        if (peers.any(entries() != entriesBefore)) {
             return false;
         }
-
-        Map<String, Totals> sums = new HashMap<>();
-        books.forEach((account, book) -> sums.merge(account.currency(), book.totals(), Totals::plus));
-        trialBalance.values().removeIf(Totals.ZERO::equals);
-        if (!trialBalance.equals(sums) || sums.values().stream().anyMatch(sum -> sum.balance() != 0)) {
-            findings.broken(
-                    Promise.TOTALS, "the trial balance is " + trialBalance + " and the journal sums to " + sums);
-        }
-        for (int index = 0; index < busiest.size(); index++) {
-            Account account = busiest.get(index).getKey();
-            Totals sum = busiest.get(index).getValue().totals();
-            if (!shown.get(index).equals(sum)) {
-                findings.broken(
-                        Promise.TOTALS,
-                        account.name() + " in " + account.currency() + " reads as " + shown.get(index)
-                                + ", and its entries sum to " + sum);
-            }
-        }
+        totals.check(findings);
         return true;
     }
 }

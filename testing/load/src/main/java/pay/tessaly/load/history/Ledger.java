@@ -3,7 +3,6 @@ package pay.tessaly.load.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** The cluster's books, as the audit reads them after a run. Calls block, and may be made from many threads. */
 public interface Ledger {
@@ -13,7 +12,8 @@ public interface Ledger {
      * Reads one of {@code parts} shares of the journal from a cursor (empty for the start) to its end, and returns the
      * cursor there. One seller's entries are all in one share, in the order posted.
      */
-    String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException;
+    String readJournal(int part, int parts, String after, Sink<JournalEntry> reader)
+            throws IOException, InterruptedException;
 
     /** By currency. */
     Map<String, Totals> trialBalance() throws IOException;

@@ -54,6 +54,15 @@ public final class Ids {
                 + run;
     }
 
+    /** The part that made an id. One that none made counts as this part's. */
+    public int partOf(String id) {
+        return number(id, Integer.MAX_VALUE) == OTHER_PART ? (int) (unscramble(id) >>> Integer.SIZE) : part.index();
+    }
+
+    private long unscramble(String id) {
+        return salt ^ HashCommon.invMix(Long.parseUnsignedLong(id, 0, SCRAMBLED_LENGTH, RADIX));
+    }
+
     /** The number in one of this part's ids, which is below {@code limit}; otherwise a negative constant. */
     public int number(String id, int limit) {
         if (!id.endsWith(run)) {
@@ -63,7 +72,7 @@ public final class Ids {
             return MALFORMED;
         }
         try {
-            long plain = salt ^ HashCommon.invMix(Long.parseUnsignedLong(id, 0, SCRAMBLED_LENGTH, RADIX));
+            long plain = unscramble(id);
             long partIndex = plain >>> Integer.SIZE;
             if (partIndex != part.index()) {
                 return partIndex < part.count() ? OTHER_PART : MALFORMED;

@@ -5,8 +5,12 @@ public record Part(int index, int count) {
     public static final int MAX_COUNT = 1000;
     public static final Part WHOLE = new Part(0, 1);
 
-    /** Whether a job that only one part may do, picked by any number, is this part's. */
+    /** The part that a job falls to, which only one may do and any number picks. */
+    public int ownerOf(long key) {
+        return Math.floorMod(key, count);
+    }
+
     public boolean owns(long key) {
-        return Math.floorMod(key, count) == index;
+        return ownerOf(key) == index;
     }
 }

@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Accounts;
 import pay.tessaly.load.history.JournalEntry;
 import pay.tessaly.load.history.Ledger;
 import pay.tessaly.load.history.RunClock;
+import pay.tessaly.load.history.Sink;
 import pay.tessaly.load.history.Totals;
 
 /** Reads the books through the public API, trying other nodes for a while when one fails. */
@@ -46,14 +46,17 @@ public final class RemoteLedger implements Ledger {
     }
 
     @Override
-    public String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException {
+    public String readJournal(int part, int parts, String after, Sink<JournalEntry> reader)
+            throws IOException, InterruptedException {
         Timestamps timestamps = new Timestamps(clock);
         String cursor = after;
         while (true) {
             String target = "/v1/journal?part=" + part + "&parts=" + parts + "&limit=" + PAGE_ENTRIES
                     + (cursor.isEmpty() ? "" : "&after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
             JournalPage page = await(target, get(target), body -> JournalPage.parse(body, timestamps));
-            page.entries().forEach(reader);
+            for (JournalEntry entry : page.entries()) {
+                reader.accept(entry);
+            }
             if (!page.more()) {
                 return page.next();
             }

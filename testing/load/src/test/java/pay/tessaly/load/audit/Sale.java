@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.load.Workloads;
 import pay.tessaly.load.audit.GatewayOperation.Outcome;
+import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Answer;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.JournalEntry;
@@ -19,6 +19,7 @@ import pay.tessaly.load.history.JournalEntry.Posting;
 import pay.tessaly.load.history.Ledger;
 import pay.tessaly.load.history.Reason;
 import pay.tessaly.load.history.Sightings;
+import pay.tessaly.load.history.Sink;
 import pay.tessaly.load.history.Status;
 import pay.tessaly.load.history.Totals;
 import pay.tessaly.load.history.Transfer;
@@ -47,13 +48,27 @@ final class Sale implements Ledger {
 
     /** @param client the fields of the workload's {@code client} */
     Sale(String client) {
+        this(client, 5, Part.WHOLE);
+    }
+
+    Sale(String client, double base, Part part) {
         String fields = "\"currencies\": {\"USD\": 1}, \"sellers\": {\"count\": 1000000}, \"client\": {" + client + "}";
-        plan = new Plan(Workloads.with(fields), 5, Part.WHOLE, 2, 1);
+        plan = new Plan(Workloads.with(fields), base, part, 2, 1);
         history = new History(plan);
     }
 
     Outcomes audit() throws IOException, InterruptedException {
-        return Audit.run(history, List.of(operations::forEach), this, 1000);
+        return audit(Peers.alone());
+    }
+
+    Outcomes audit(Peers peers) throws IOException, InterruptedException {
+        Audit.GatewayRecord record = (share, reader) -> {
+            // Backward and interleaved, since shares come in any order.
+            for (int index = operations.size() - 1 - share.index(); index >= 0; index -= share.count()) {
+                reader.accept(operations.get(index));
+            }
+        };
+        return Audit.run(history, List.of(record), this, peers, 1000);
     }
 
     String seller(int leg) {
@@ -148,7 +163,7 @@ final class Sale implements Ledger {
 
     private void post(String kind, int checkout, int leg, String operation, Posting... postings) {
         journal.add(new JournalEntry(
-                "e" + journal.size(),
+                plan.part().index() + "e" + journal.size(),
                 kind,
                 "USD",
                 plan.scheduledUs(checkout) + 700_000,
@@ -252,14 +267,17 @@ final class Sale implements Ledger {
     }
 
     @Override
-    public String readJournal(int part, int parts, String after, Consumer<JournalEntry> reader) throws IOException {
+    public String readJournal(int part, int parts, String after, Sink<JournalEntry> reader)
+            throws IOException, InterruptedException {
         if (isJournalDown) {
             throw new IOException("no leader");
         }
         if (after.isEmpty()) {
-            journal.stream()
-                    .filter(entry -> Math.floorMod(entry.seller().hashCode(), parts) == part)
-                    .forEach(reader);
+            for (JournalEntry entry : journal) {
+                if (Math.floorMod(entry.seller().hashCode(), parts) == part) {
+                    reader.accept(entry);
+                }
+            }
         }
         return "end";
     }
