@@ -34,7 +34,15 @@ class BenchIT {
         assertThat(report.at("/periods/0/saved_p50_ms").asDouble(0)).isGreaterThan(30);
         assertThat(report.path("periods").findValuesAsString("name")).contains("slow node, start");
         assertThat(report.path("steps").findValuesAsString("name"))
-                .contains("admission", "authorization", "capture", "outbox", "post to the ledger");
+                .contains(
+                        "admission",
+                        "authorization",
+                        "capture",
+                        "outbox",
+                        "checkout commit",
+                        "post to the ledger",
+                        "ledger commit");
+        assertThat(report.path("sequential_commits").asDouble(0)).isPositive();
         assertThat(report.path("steps").valueStream())
                 .filteredOn(step -> step.path("name").asString().equals("fsync"))
                 .singleElement()

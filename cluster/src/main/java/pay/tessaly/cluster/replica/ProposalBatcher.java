@@ -213,6 +213,7 @@ final class ProposalBatcher implements Leader {
         if (round.batch == null) {
             marking = false;
         } else {
+            leaderRole.committed(round.sentMs - round.batch.startedMs, loop.nowMs() - round.sentMs);
             Batch.apply(item.batch(), stateMachine, round.batch);
         }
         finish(committing);
