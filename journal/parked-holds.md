@@ -51,3 +51,25 @@ An earlier `expiry` run, of 766,000 holds, shared its cores with the other drill
 generator itself 5 s behind.
 
 The planted bug `capture-after-expiry` at first went unseen, because a thousand holds were voided before any capture came. The scenario now holds voids up for a few seconds.
+
+## The first sizes, on one crowded machine
+
+Three default nodes of three cores each, one run a row, on a 32-core virtual machine that other work kept overloaded. Trust
+the sizes more than the times. `HOLDS=20000000 CORES=3 scripts/drill.sh holds 6000` was stopped at 16.5 million for lack of time,
+so 20 million has not been run. Its last steps were then run one by one, and only the first 7.6 million holds were audited.
+
+| Open holds, millions | 0 | 4.5 | 7.6 | 12.4 | 16.5 |
+| --- | --- | --- | --- | --- | --- |
+| A node's live heap, MiB | 118 | 144 | 145 | 143 | 146 |
+| Resident, MiB | 2,547 | 2,699 | 2,750 | 2,774 | 2,786 |
+| On disk, MiB | 352 | 1,264 | 1,883 | 2,837 | 3,678 |
+
+| Run | Result |
+| --- | --- |
+| A node is killed beside 16.5 million holds, in `sale.json` at 6,000 | The slowest write took 1.4 s. 100% accepted, and a clean audit |
+| `sale.json` at 4,000 beside them, and at the same time on an empty cluster that shared its cores | 1.22 cores a node against 1.09, or 12% more |
+| `HOLDS=1000000 FILL_RATE=15000 CORES=3 RAMP_S=10 WARM_S=10 HOLD_S=45 WINDOW_S=10 scripts/drill.sh expiry 2000` | 1.03 million holds that ended together were voided in under 3 minutes. 99.3% of the sale was accepted in the worst ten seconds, with a clean audit |
+
+The later run on separate machines (673b1aa; [the manual](../docs/holds.md#measured) has it) reached 20.8 million, and the sale cost 4% more CPU, not 12%.
+Both are single runs, and at 10,000 a second much of the CPU is small batches, which hides some of the look-ups' cost. Resident memory rose by 335 MiB there,
+against 239 here. The heap is fixed in size, so that is native memory; we didn't break it down.
