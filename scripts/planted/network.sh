@@ -6,5 +6,5 @@ plant packets-not-paced packets-24 route/MessageBatcher 'waitMs > 0' false
 plant dead-relay-kept dead-relay route/RelayMonitor 'return nowMs - answeredPingMs >= SILENT_MS;' 'return false;'
 plant slow-relay-kept slow-relay route/RelayMonitor 'SLOW_MARGIN_MS = 30' 'SLOW_MARGIN_MS = 30_000'
 plant no-detour cut-relay route/Relay 'detour == null' true
-plant relay-poses-as-sender relay-faults route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
+plant relay-poses-as-sender dead-relay route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
 plant relays-too-soon relay-upgrade route/Relay 'featureLevel().atLeast(FeatureLevel.V0_3)' 'isFounded()'
