@@ -73,6 +73,7 @@ public final class FailingRelay implements Scenario {
         time.count("ms of the slowest read, before", beforeMs);
         time.count("ms of the slowest read, at the failure", duringMs);
         time.count("ms of the slowest read, after", afterMs);
+        Violation.unless(beforeMs <= FAILOVER_MS / 4, "a read took %s ms with no fault", beforeMs);
         Violation.unless(duringMs <= FAILOVER_MS, "a read took %s ms", duringMs);
         Violation.unless(afterMs <= 2 * beforeMs + 30, "reads take up to %s ms, from %s", afterMs, beforeMs);
         Violation.unless(
