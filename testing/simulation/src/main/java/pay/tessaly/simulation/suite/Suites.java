@@ -131,6 +131,7 @@ public final class Suites {
     public static final List<Listed> ALL = Stream.of(
                     SMALL.stream(),
                     GatewaySuites.all(),
+                    OverlapSuites.all(),
                     NetworkSuites.all(),
                     ScaleSuites.all(),
                     SlownessSuites.all(),
