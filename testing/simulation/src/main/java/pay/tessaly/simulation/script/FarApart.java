@@ -2,10 +2,7 @@ package pay.tessaly.simulation.script;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -27,18 +24,9 @@ public final class FarApart implements Scenario {
         time = world.time();
     }
 
-    /** The packet arrives late, and only its head at once. */
-    private byte[] delay(Machine from, Machine to, byte[] packet) {
-        if (from == to) {
-            return packet;
-        }
-        time.afterMs(ONE_WAY_MS, () -> to.receive(from, packet));
-        return new Encoder().number(new Decoder(packet).number()).toBytes();
-    }
-
     @Override
     public void inspect() {
-        world.wires().censorWith(this::delay);
+        world.wires().setDistance((from, to) -> from == to ? 0 : ONE_WAY_MS);
         world.gateway()
                 .setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %<d}}".formatted(GATEWAY_MS)));
         time.passMs(10_000);
