@@ -3,6 +3,8 @@ package pay.tessaly.cli.finance;
 import static pay.tessaly.cli.remote.Output.OUT;
 import static pay.tessaly.cli.remote.Remote.fields;
 
+import pay.tessaly.cli.settlement.ClearingPosting;
+import pay.tessaly.cli.settlement.Spool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,17 +99,27 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
 
     @Override
     public Integer call() throws InterruptedException, IOException {
-        FileCheck check = new FileCheck();
-        if (file != null) {
-            SettlementFile.read(file, amounts, check::addRow);
+        if (file == null) {
+            return reconcile(null);
         }
+        try (Spool spool = new Spool(file.toFile().length())) {
+            Progress rows = new Progress("%,d rows read from the file");
+            SettlementFile.read(file, amounts, row -> {
+                spool.add(row);
+                rows.step();
+            });
+            return reconcile(spool);
+        }
+    }
+
+    private int reconcile(@Nullable Spool fileRows) throws InterruptedException, IOException {
         ObjectNode report = awaitPresent();
         report.set(
                 "breaks",
                 remote().get("/v1/reconciliation/breaks", fields("limit", MAX_BREAKS_SHOWN))
                         .path("breaks"));
-        if (file != null) {
-            report.set("file", compare(check));
+        if (fileRows != null) {
+            report.set("file", compare(fileRows));
         }
         boolean clean = report.path("current").asBoolean()
                 && report.path("totals_match").asBoolean()
@@ -141,13 +153,14 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         }
     }
 
-    private JsonNode compare(FileCheck check) throws InterruptedException {
-        String next = remote().follow(
-                        "/v1/journal",
-                        "",
-                        JOURNAL_PAGE_ENTRIES,
-                        "entries",
-                        entry -> check.addEntry(entry, from, before));
+    private JsonNode compare(Spool spool) throws InterruptedException, IOException {
+        Progress entries = new Progress("%,d entries read from the journal");
+        String next = remote().follow("/v1/journal", "", JOURNAL_PAGE_ENTRIES, "entries", entry -> {
+            ClearingPosting.forEachIn(entry, from, before, spool::add);
+            entries.step();
+        });
+        FileCheck check = new FileCheck();
+        spool.drainInto(check, new Progress("%d%% compared")::reach);
         for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
             if (Set.of("pending", "authorized", "compensating").contains(statusOf(saga.getValue()))) {
                 check.excuse(saga.getKey());
@@ -159,7 +172,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                         next,
                         JOURNAL_PAGE_ENTRIES,
                         "entries",
-                        entry -> check.addEntry(entry, Instant.MAX, Instant.MAX));
+                        entry -> ClearingPosting.forEachIn(entry, Instant.MAX, Instant.MAX, check::addPosting));
         remote().pages(
                         "/v1/late-facts",
                         fields(),

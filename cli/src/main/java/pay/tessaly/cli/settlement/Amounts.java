@@ -20,6 +20,7 @@ public enum Amounts {
             "(?<whole>[1-9][0-9]{0,2}([., '’])(?:[0-9]{2,3}\\2){0,3}[0-9]{3})(?:(?!\\2)[.,](?<fraction>[0-9]{1,4}))?");
 
     private static final Pattern SYMBOL = Pattern.compile("^\\p{Sc} ?| ?\\p{Sc}$");
+    private static final Pattern SEPARATOR = Pattern.compile("[^0-9]");
     private static final int DIGITS_IN_GROUP = 3;
     private static final Map<String, Integer> DECIMALS = Currency.getAvailableCurrencies().stream()
             .collect(Collectors.toMap(Currency::getCurrencyCode, each -> Math.max(0, each.getDefaultFractionDigits())));
@@ -47,7 +48,7 @@ public enum Amounts {
         }
         try {
             return new BigDecimal(
-                            number.group("whole").replaceAll("[^0-9]", "") + (fraction == null ? "" : '.' + fraction))
+                            SEPARATOR.matcher(number.group("whole")).replaceAll("") + (fraction == null ? "" : '.' + fraction))
                     .movePointRight(this == MAJOR ? decimals : 0)
                     .longValueExact();
         } catch (ArithmeticException _) {

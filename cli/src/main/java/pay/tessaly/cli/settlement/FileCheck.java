@@ -1,5 +1,8 @@
 package pay.tessaly.cli.settlement;
 
+import pay.tessaly.cli.local.CommandFailure;
+import java.util.Comparator;
+import java.util.Iterator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -16,21 +19,10 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares a settlement file with the journal's postings to the clearing account, operation by operation. It books nothing. */
 public final class FileCheck {
-    private static final String CLEARING = "gateway:clearing";
     private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]+):[0-9]+");
 
-    /** The entries of the cluster's own operations, and the type that each has at the gateway. */
-    private static final Map<String, String> TYPES_BY_KIND = Map.of(
-            "sale",
-            "capture",
-            "capture_held",
-            "capture",
-            "capture_reversed",
-            "refund",
-            "refund_paid",
-            "refund",
-            "payout_paid",
-            "payout");
+    /** About 500 bytes each, in a heap of 512 MB. */
+    private static final int MAX_IN_MEMORY = 600_000;
 
     /** @param line the operation's last line in the file */
     public record Difference(
@@ -57,6 +49,10 @@ public final class FileCheck {
         String fileType = "";
         String ledgerType = "";
 
+        boolean differ() {
+            return !inFile.equals(inLedger) || isRetyped();
+        }
+
         boolean isRetyped() {
             return rows > 0
                     && !fileType.equals(ledgerType)
@@ -65,10 +61,11 @@ public final class FileCheck {
     }
 
     private final Map<String, Sides> byOperation = new LinkedHashMap<>();
+    private final Map<String, BigInteger> agreed = new TreeMap<>();
     private int inFlight;
 
     public void addRow(SettlementFile.Row row) {
-        Sides sides = byOperation.computeIfAbsent(row.id(), _ -> new Sides());
+        Sides sides = sidesOf(row.id());
         add(sides.inFile, row.currency(), row.net());
         sides.rows++;
         sides.line = row.line();
@@ -76,25 +73,30 @@ public final class FileCheck {
         sides.fileType = row.type();
     }
 
-    /**
-     * Call it after the last row. An entry outside the period counts only if its operation is known already, and so does a
-     * break's, which is posted later than its operation.
-     */
-    public void addEntry(JsonNode entry, Instant from, Instant before) {
-        String operation = entry.path("gateway_operation").asString("");
-        if (operation.isEmpty()) {
-            return;
+    /** Call it after its operation's last row. */
+    public void addPosting(ClearingPosting posting) {
+        if (posting.due() || byOperation.containsKey(posting.operation())) {
+            Sides sides = sidesOf(posting.operation());
+            sides.ledgerType = posting.type().isEmpty() ? sides.ledgerType : posting.type();
+            add(sides.inLedger, posting.currency(), posting.net());
         }
-        Instant posted = Instant.parse(entry.path("posted_at").asString());
-        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !entry.has("break");
-        for (JsonNode posting : entry.path("postings")) {
-            if (posting.path("account").asString().equals(CLEARING) && (due || byOperation.containsKey(operation))) {
-                Sides sides = byOperation.computeIfAbsent(operation, _ -> new Sides());
-                sides.ledgerType = TYPES_BY_KIND.getOrDefault(entry.path("kind").asString(), sides.ledgerType);
-                add(
-                        sides.inLedger,
-                        entry.path("currency").asString(),
-                        posting.path("debit").asLong() - posting.path("credit").asLong());
+    }
+
+    private Sides sidesOf(String operation) {
+        if (byOperation.size() > MAX_IN_MEMORY) {
+            throw new CommandFailure("the file and the journal differ in too many operations to list; check that it is "
+                    + "this cluster's file, and give its period with --from and --before");
+        }
+        return byOperation.computeIfAbsent(operation, _ -> new Sides());
+    }
+
+    /** Keeps only their totals. Call it when each operation so far has all its rows, and its postings up to now. */
+    void forgetThoseThatAgree() {
+        for (Iterator<Sides> each = byOperation.values().iterator(); each.hasNext(); ) {
+            Sides sides = each.next();
+            if (!sides.inFile.isEmpty() && !sides.differ()) {
+                sides.inFile.forEach((currency, net) -> agreed.merge(currency, BigInteger.valueOf(net), BigInteger::add));
+                each.remove();
             }
         }
     }
@@ -169,6 +171,7 @@ public final class FileCheck {
 
     public List<Total> totals() {
         Map<String, Total> totals = new TreeMap<>();
+        agreed.forEach((currency, net) -> totals.put(currency, new Total(currency, net, net)));
         BinaryOperator<Total> sum =
                 (one, other) -> new Total(one.currency, one.file.add(other.file), one.ledger.add(other.ledger));
         for (Sides sides : byOperation.values()) {
@@ -183,7 +186,7 @@ public final class FileCheck {
     public List<Difference> differences() {
         List<Difference> found = new ArrayList<>();
         byOperation.forEach((operation, sides) -> {
-            if (!sides.inFile.equals(sides.inLedger) || sides.isRetyped()) {
+            if (sides.differ()) {
                 found.add(new Difference(
                         cause(sides),
                         operation,
@@ -194,6 +197,7 @@ public final class FileCheck {
                         money(sides.inLedger)));
             }
         });
+        found.sort(Comparator.comparing(Difference::line, Comparator.nullsLast(Comparator.naturalOrder())));
         return found;
     }
 

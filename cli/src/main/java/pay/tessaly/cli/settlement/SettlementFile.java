@@ -44,6 +44,7 @@ public final class SettlementFile {
 
     private static final Pattern NEGATIVE = Pattern.compile("[-−] ?(.+)|\\((.+)\\)|(.+)-");
     private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
+    private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}\\p{Cf}]+");
 
     /** @param net what it adds to the money that the gateway holds for the platform. For an unknown type, the amount as written */
@@ -114,7 +115,21 @@ public final class SettlementFile {
         return text.toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
     }
 
+    /** Most cells need nothing done, and the patterns would take most of a large file's time. */
+    private static boolean isTidy(String field) {
+        for (int i = 0; i < field.length(); i++) {
+            char each = field.charAt(i);
+            if (each <= ' ' || each > '~' || each == '\'' || each == '=') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static String tidy(String field) {
+        if (isTidy(field)) {
+            return field;
+        }
         String text = SPACES.matcher(field).replaceAll(" ").strip();
         Matcher kept = KEPT_AS_TEXT.matcher(text);
         return kept.matches() ? kept.replaceFirst("$1$2") : text;
@@ -141,7 +156,7 @@ public final class SettlementFile {
         if (id.isEmpty()) {
             throw wrong(line, "id", id, "the gateway's id of the operation");
         }
-        if (!currency.matches("[A-Z]{3}")) {
+        if (!CURRENCY.matcher(currency).matches()) {
             throw wrong(line, "currency", currency, "a code such as USD");
         }
         if (IntStream.range(header.size(), record.getFieldCount())
@@ -157,7 +172,7 @@ public final class SettlementFile {
     private static long net(long line, String written, int sign, String currency, Amounts amounts) {
         Matcher negative = NEGATIVE.matcher(written);
         boolean isNegative = sign <= 0 && negative.matches();
-        String text = isNegative ? negative.replaceFirst("$1$2$3") : written.replaceFirst("^\\+", "");
+        String text = isNegative ? negative.replaceFirst("$1$2$3") : written.substring(written.startsWith("+") ? 1 : 0);
         try {
             return (isNegative || sign < 0 ? -1 : 1) * amounts.toMinorUnits(text, currency);
         } catch (IllegalArgumentException rule) {

@@ -2,6 +2,8 @@ package pay.tessaly.cli.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
+import java.io.IOException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,15 +63,33 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @Test
+    void moreOperationsThanFitInMemoryAreComparedOnDisk() throws IOException {
+        int operations = 700_000;
+        try (Spool spool = new Spool(100L * operations)) {
+            for (int each = 0; each < operations; each++) {
+                spool.add(new SettlementFile.Row(each, "op" + each, "capture", "", "USD", each == 9 ? 4 : 5));
+            }
+            for (int each = operations; each > 0; each--) {
+                spool.add(new ClearingPosting("op" + each, "capture", "USD", 5, true));
+            }
+            spool.drainInto(check, _ -> {});
+        }
+        assertThat(causes()).isEqualTo("missing_in_ledger wrong_amount missing_at_gateway");
+        assertThat(check.totals())
+                .containsExactly(new FileCheck.Total(
+                        "USD", BigInteger.valueOf(5L * operations - 1), BigInteger.valueOf(5L * operations)));
+    }
+
     private void row(String type, long net) {
         check.addRow(new SettlementFile.Row(2, "op", type, "", "USD", net));
     }
 
     private void entry(String kind, long net) {
-        check.addEntry(json("""
+        ClearingPosting.forEachIn(json("""
                 {'gateway_operation': 'op', 'kind': '%s', 'currency': 'USD', 'posted_at': '2027-01-01T00:00:00Z',
                  'postings': [{'account': 'gateway:clearing', 'debit': %d, 'credit': %d}]}
-                """.formatted(kind, Math.max(net, 0), Math.max(-net, 0))), Instant.MIN, Instant.MAX);
+                """.formatted(kind, Math.max(net, 0), Math.max(-net, 0))), Instant.MIN, Instant.MAX, check::addPosting);
     }
 
     private String causes() {

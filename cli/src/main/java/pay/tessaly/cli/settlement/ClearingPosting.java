@@ -1,0 +1,40 @@
+package pay.tessaly.cli.settlement;
+
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a journal entry posts to the clearing account for one of the gateway's operations.
+ *
+ * @param type the operation's at the gateway, or empty if the entry doesn't tell
+ * @param due whether the file must have it. Otherwise it counts only if its operation is known already
+ */
+public record ClearingPosting(String operation, String type, String currency, long net, boolean due) {
+    private static final String CLEARING = "gateway:clearing";
+
+    /** The entries of the cluster's own operations, and the type that each has at the gateway. */
+    private static final Map<String, String> TYPES_BY_KIND = Map.of(
+            "sale", "capture", "capture_held", "capture", "capture_reversed", "refund", "refund_paid", "refund", "payout_paid", "payout");
+
+    /** An entry outside the period isn't due, and nor is a break's, which is posted later than its operation. */
+    public static void forEachIn(JsonNode entry, Instant from, Instant before, Consumer<ClearingPosting> each) {
+        String operation = entry.path("gateway_operation").asString("");
+        if (operation.isEmpty()) {
+            return;
+        }
+        Instant posted = Instant.parse(entry.path("posted_at").asString());
+        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !entry.has("break");
+        for (JsonNode posting : entry.path("postings")) {
+            if (posting.path("account").asString().equals(CLEARING)) {
+                each.accept(new ClearingPosting(
+                        operation,
+                        TYPES_BY_KIND.getOrDefault(entry.path("kind").asString(), ""),
+                        entry.path("currency").asString(),
+                        posting.path("debit").asLong() - posting.path("credit").asLong(),
+                        due));
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package pay.tessaly.cli.settlement;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+
+/**
+ * Keeps a file's rows and the journal's postings in temporary files, partitioned by operation, so that they can be
+ * compared one partition at a time: a Grace hash join.
+ */
+public final class Spool implements Closeable {
+    private static final long FILE_BYTES_PER_PARTITION = 4 << 20;
+
+    /** Each is an open file. */
+    private static final int MAX_PARTITIONS = 900;
+
+    private static final int BUFFER_BYTES = 32 << 10;
+    private static final int END = -1;
+
+    private final Path folder = Files.createTempDirectory("tpay-reconcile");
+    private final List<DataOutputStream> partitions = new ArrayList<>();
+    private final Encoder item = new Encoder();
+
+    /** @param fileBytes the size of the settlement file */
+    public Spool(long fileBytes) throws IOException {
+        folder.toFile().deleteOnExit();
+        for (int each = 0; each < Math.min(MAX_PARTITIONS, 1 + fileBytes / FILE_BYTES_PER_PARTITION); each++) {
+            pathOf(each).toFile().deleteOnExit();
+            partitions.add(
+                    new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(pathOf(each)), BUFFER_BYTES)));
+        }
+    }
+
+    private Path pathOf(int partition) {
+        return folder.resolve(Integer.toString(partition));
+    }
+
+    public void add(SettlementFile.Row row) {
+        item.clear().flag(true).number(row.line()).text(row.id()).text(row.type());
+        append(row.id(), item.text(row.reference()).text(row.currency()).number(row.net()));
+    }
+
+    /** Call it after the last row. */
+    public void add(ClearingPosting posting) {
+        item.clear().flag(false).text(posting.operation()).text(posting.type()).text(posting.currency());
+        append(posting.operation(), item.number(posting.net()).flag(posting.due()));
+    }
+
+    private void append(String operation, Encoder encoded) {
+        DataOutputStream out = partitions.get(HashRange.of(operation, partitions.size()));
+        try {
+            out.writeInt(encoded.size());
+            out.write(encoded.toBytes());
+        } catch (IOException failure) {
+            throw new UncheckedIOException("can't write to " + folder + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    /** @param progress gets the percentage that is done */
+    public void drainInto(FileCheck check, IntConsumer progress) throws IOException {
+        for (int each = 0; each < partitions.size(); each++) {
+            partitions.get(each).writeInt(END);
+            partitions.get(each).close();
+            try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(pathOf(each))))) {
+                for (int size = in.readInt(); size != END; size = in.readInt()) {
+                    load(new Decoder(in.readNBytes(size)), check);
+                }
+            }
+            check.forgetThoseThatAgree();
+            progress.accept(100 * (each + 1) / partitions.size());
+        }
+    }
+
+    private static void load(Decoder in, FileCheck check) {
+        if (in.flag()) {
+            check.addRow(new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number()));
+        } else {
+            check.addPosting(new ClearingPosting(in.text(), in.text(), in.text(), in.number(), in.flag()));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int each = 0; each < partitions.size(); each++) {
+            partitions.get(each).close();
+            Files.delete(pathOf(each));
+        }
+        Files.delete(folder);
+    }
+}
