@@ -131,7 +131,7 @@ public record WebhookRoutes(Seal seal) {
 
     private static void list(Exchange exchange) {
         Placement placement = exchange.placement();
-        exchange.readEach(ShardKinds.shards(placement), new EventQuery.Deliveries(), answers -> {
+        exchange.survey(ShardKinds.shards(placement), new EventQuery.Deliveries(), answers -> {
             List<Delivery.Status> all = answers.stream()
                     .flatMap(answer -> answer.list(Delivery.Status::read).stream())
                     .toList();

@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.scale;
 
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -11,7 +13,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** Once all is well, each request that concerns every shard answers in time, and its node calls only a few others. */
-public record ClusterWideReads(World world) implements Scenario {
+public record ClusterWideReads(World world, boolean thenWithoutAZone) implements Scenario {
     private static final long LIMIT_MS = 5000;
 
     /** Its usual peers and the tree's branches. Some requests also call each ledger shard's leader. */
@@ -45,6 +47,26 @@ public record ClusterWideReads(World world) implements Scenario {
         }
         Violation.unless(verified.body().path("status").asString("").equals("passed"), "verify fails: %s", verified);
         time.count("ms until verify passed", time.nowMs() - verifyMs);
+        if (thenWithoutAZone) {
+            checkWithoutAZone();
+        }
+    }
+
+    /** Its nodes are still taken for leaders, so whole branches of a survey's tree are lost. */
+    private void checkWithoutAZone() {
+        Machine asked = world.anyMachine();
+        Placement placement = world.placement().orElseThrow();
+        String lost = placement.members().stream()
+                .map(Member::zone)
+                .filter(zone -> !zone.equals(asked.node().self().zone()))
+                .findFirst()
+                .orElseThrow();
+        placement.members().stream()
+                .filter(member -> member.zone().equals(lost))
+                .forEach(member -> world.machine(member.name()).cutPower());
+        world.time().passMs(1000);
+        timed(asked, "/v1/events?limit=10");
+        timed(asked, "/v1/reconciliation/breaks?limit=10");
     }
 
     private Reply askToVerify() {

@@ -40,7 +40,7 @@ public final class Large {
                 MEASURED_S,
                 () -> world.addMachine().start());
         Rest.await(world);
-        return Suites.payments(world, 10, Outages.ofZone(world, 5000), new ClusterWideReads(world));
+        return Suites.payments(world, 10, Outages.ofZone(world, 5000), new ClusterWideReads(world, false));
     }
 
     /** Only the counts, on the fewest nodes and shards at which a cost that grows with them shows. */
@@ -48,7 +48,7 @@ public final class Large {
         return new Suite("growth", _ -> new Shape(60, ZONES, 1, 200, 4, 1 << 20, 86_400_000, 1), world -> {
             world.time().passMs(3000);
             checkIdle(world, 2, MAX_QUICK_PACKETS_PER_S);
-            return List.of(new ClusterWideReads(world));
+            return List.of(new ClusterWideReads(world, true));
         });
     }
 

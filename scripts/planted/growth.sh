@@ -1,0 +1,8 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Costs that grow with the cluster, and the relays and surveys that avoid them.
+plant all-poll-the-reader growth reconcile/FeedSource 'hasRelays && shard != reader' false
+plant survey-calls-all growth gather/ShardSurvey '<= MAX_DIRECT' '> 0'
+plant relay-skips-rows feed-relays reconcile/FeedRelay 'sameFeed && afterSeq >= startSeq' sameFeed
+plant page-skips-shards feed-relays api/FeedPager 'ends.get(each).number() != positions[asked.get(each)]' 'each % 2 == 0'
