@@ -162,15 +162,17 @@ final class Reconciler implements StateMachineExtension.Duty {
         }
     }
 
-    private FeedBatch readRows(int gateway, IntPredicate shards, long afterSeq) {
-        return gateway < extension.feeds().size()
-                ? reader(gateway).batch(shards, afterSeq)
-                : new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "the nodes' --gateway lists differ");
+    private boolean isKnown(int gateway) {
+        return gateway < extension.feeds().size();
+    }
+
+    private static FeedBatch unknownFeed(long afterSeq) {
+        return new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "the nodes' --gateway lists differ");
     }
 
     private Reply relayRows(ReconcileQuery.RelayedRows asked) {
         IntPredicate shards = asked.subtree() ? RelayTree.subtree(asked.shard()) : shard -> shard == asked.shard();
-        FeedBatch batch = asked.gateway() < extension.feeds().size()
+        FeedBatch batch = isKnown(asked.gateway())
                 ? relay(asked.gateway()).serve(shards, asked.feed(), asked.afterSeq())
                 : null;
         return Reply.of(batch == null ? out -> out.flag(false) : out -> batch.write(out.flag(true)));
@@ -204,9 +206,9 @@ final class Reconciler implements StateMachineExtension.Duty {
         Breaks breaks = state.breaks();
         return switch (ReconcileQuery.read(query)) {
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
-                Reply.of(readRows(gateway, each -> each == shard, afterSeq).sliceOf(shard));
+                Reply.of(isKnown(gateway) ? reader(gateway).slice(shard, afterSeq) : unknownFeed(afterSeq).sliceOf(shard));
             case ReconcileQuery.SubtreeRows(int gateway, int top, long afterSeq) ->
-                Reply.of(readRows(gateway, RelayTree.subtree(top), afterSeq));
+                Reply.of(isKnown(gateway) ? reader(gateway).batch(RelayTree.subtree(top), afterSeq) : unknownFeed(afterSeq));
             case ReconcileQuery.RelayedRows asked -> relayRows(asked);
             case ReconcileQuery.Status() -> Reply.of(status());
             case ReconcileQuery.Positions() ->
