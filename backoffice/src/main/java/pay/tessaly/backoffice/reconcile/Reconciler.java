@@ -172,9 +172,8 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     private Reply relayRows(ReconcileQuery.RelayedRows asked) {
         IntPredicate shards = asked.subtree() ? RelayTree.subtree(asked.shard()) : shard -> shard == asked.shard();
-        FeedBatch batch = isKnown(asked.gateway())
-                ? relay(asked.gateway()).serve(shards, asked.feed(), asked.afterSeq())
-                : null;
+        FeedBatch batch =
+                isKnown(asked.gateway()) ? relay(asked.gateway()).serve(shards, asked.feed(), asked.afterSeq()) : null;
         return Reply.of(batch == null ? out -> out.flag(false) : out -> batch.write(out.flag(true)));
     }
 
@@ -206,9 +205,15 @@ final class Reconciler implements StateMachineExtension.Duty {
         Breaks breaks = state.breaks();
         return switch (ReconcileQuery.read(query)) {
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
-                Reply.of(isKnown(gateway) ? reader(gateway).slice(shard, afterSeq) : unknownFeed(afterSeq).sliceOf(shard));
+                Reply.of(
+                        isKnown(gateway)
+                                ? reader(gateway).slice(shard, afterSeq)
+                                : unknownFeed(afterSeq).sliceOf(shard));
             case ReconcileQuery.SubtreeRows(int gateway, int top, long afterSeq) ->
-                Reply.of(isKnown(gateway) ? reader(gateway).batch(RelayTree.subtree(top), afterSeq) : unknownFeed(afterSeq));
+                Reply.of(
+                        isKnown(gateway)
+                                ? reader(gateway).batch(RelayTree.subtree(top), afterSeq)
+                                : unknownFeed(afterSeq));
             case ReconcileQuery.RelayedRows asked -> relayRows(asked);
             case ReconcileQuery.Status() -> Reply.of(status());
             case ReconcileQuery.Positions() ->

@@ -47,8 +47,8 @@ public enum Amounts {
                     "a whole number of minor units; add --amounts major if 25.00 means 2500 of them, or --amounts minor if it means 25");
         }
         try {
-            return new BigDecimal(
-                            SEPARATOR.matcher(number.group("whole")).replaceAll("") + (fraction == null ? "" : '.' + fraction))
+            return new BigDecimal(SEPARATOR.matcher(number.group("whole")).replaceAll("")
+                            + (fraction == null ? "" : '.' + fraction))
                     .movePointRight(this == MAJOR ? decimals : 0)
                     .longValueExact();
         } catch (ArithmeticException _) {

@@ -16,7 +16,16 @@ public record ClearingPosting(String operation, String type, String currency, lo
 
     /** The entries of the cluster's own operations, and the type that each has at the gateway. */
     private static final Map<String, String> TYPES_BY_KIND = Map.of(
-            "sale", "capture", "capture_held", "capture", "capture_reversed", "refund", "refund_paid", "refund", "payout_paid", "payout");
+            "sale",
+            "capture",
+            "capture_held",
+            "capture",
+            "capture_reversed",
+            "refund",
+            "refund_paid",
+            "refund",
+            "payout_paid",
+            "payout");
 
     /** An entry outside the period isn't due, and nor is a break's, which is posted later than its operation. */
     public static void forEachIn(JsonNode entry, Instant from, Instant before, Consumer<ClearingPosting> each) {

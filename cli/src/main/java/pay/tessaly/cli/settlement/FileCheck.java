@@ -1,12 +1,10 @@
 package pay.tessaly.cli.settlement;
 
-import pay.tessaly.cli.local.CommandFailure;
-import java.util.Comparator;
-import java.util.Iterator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a settlement file with the journal's postings to the clearing account, operation by operation. It books nothing. */
@@ -95,7 +94,8 @@ public final class FileCheck {
         for (Iterator<Sides> each = byOperation.values().iterator(); each.hasNext(); ) {
             Sides sides = each.next();
             if (!sides.inFile.isEmpty() && !sides.differ()) {
-                sides.inFile.forEach((currency, net) -> agreed.merge(currency, BigInteger.valueOf(net), BigInteger::add));
+                sides.inFile.forEach(
+                        (currency, net) -> agreed.merge(currency, BigInteger.valueOf(net), BigInteger::add));
                 each.remove();
             }
         }

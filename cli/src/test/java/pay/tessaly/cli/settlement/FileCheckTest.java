@@ -2,8 +2,8 @@ package pay.tessaly.cli.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,10 +86,14 @@ class FileCheckTest {
     }
 
     private void entry(String kind, long net) {
-        ClearingPosting.forEachIn(json("""
+        ClearingPosting.forEachIn(
+                json("""
                 {'gateway_operation': 'op', 'kind': '%s', 'currency': 'USD', 'posted_at': '2027-01-01T00:00:00Z',
                  'postings': [{'account': 'gateway:clearing', 'debit': %d, 'credit': %d}]}
-                """.formatted(kind, Math.max(net, 0), Math.max(-net, 0))), Instant.MIN, Instant.MAX, check::addPosting);
+                """.formatted(kind, Math.max(net, 0), Math.max(-net, 0))),
+                Instant.MIN,
+                Instant.MAX,
+                check::addPosting);
     }
 
     private String causes() {

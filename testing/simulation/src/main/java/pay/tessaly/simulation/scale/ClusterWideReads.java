@@ -1,9 +1,9 @@
 package pay.tessaly.simulation.scale;
 
-import pay.tessaly.cluster.placement.Member;
-import pay.tessaly.cluster.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;

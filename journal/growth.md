@@ -1,0 +1,60 @@
+# Costs that grow with the cluster
+
+**Problem.** On 992 nodes, with 1,984 checkout shards and 48 ledger shards, four idle nodes used over 80% of their core,
+and `reconcile` timed out at 213 shards. The simulation had shown the first, as 3,137 packets a second to the busiest
+node, but nothing failed on it. The suites `growth` and `nodes-N` now do. [Scaling](../docs/scaling.md) has today's counts.
+
+## The settlement feed
+
+Every shard polled the one that reads the gateway twice a second, and each poll is a linearizable read.
+
+| Option | Verdict |
+| --- | --- |
+| Poll less often in a larger cluster | On paper. At 64 polls a second, 2,000 shards would each lag by 30 s |
+| One poll for all of a node's shards | On paper. A node of one core leads two, so it only halves the load |
+| Relays that pass their children's queries up in one batch | On paper. Fewer packets, but the reader still answers each shard |
+| The ledger shards as relays | On paper. Their number is capped, so each one's load grows, and they are the busiest shards |
+| **A tree of caches, 32 wide** | Built. An idle answer is a few bytes whatever is below it |
+
+A relay is only a cache, like the reader. A shard that it can't serve asks the next one up, so the old path is still the
+last resort, and the only one with 32 shards or fewer. The usual heap numbering would put half of 2,096 shards under
+one relay, so each level is dealt out in turn over the one above. Either way a shard's parent follows from its id alone.
+
+The reader's answers may start before the position that was asked for, which a shard shrugs off. A relay that joined two
+such answers would hand on one row twice in one slice, and that is a `duplicate` break. So it trims what it stores.
+
+## Requests about every shard
+
+A page went through the shards one after another. Asking all at once, as the status did, is quick, but makes one node
+connect to every other. Pages now go in waves of 1, 4, 16 and 64: under load the first shard fills the page, at the old
+cost. With over 64 shards left, a survey first finds those that have anything. It reuses the console's tree, which
+drops late answers, and reads directly whatever is missing, so it is as exact as before. With three nodes 30 ms apart
+and 200 checkout shards, a page of events takes 0.7 s, and the list of breaks 0.2 s.
+
+## The directory
+
+Its heartbeats were already capped at 500 a second, but each took its own round of consensus. From 50 nodes on they wait
+up to 50 ms and share one. Sending fewer was the other way, and would have slowed the finding of dead nodes.
+
+The planner is a pure function of the placement and the heartbeats, so it now runs only when one of them has changed.
+That needed no incremental planner. A node gets the leaders that changed since its own list, not all of them.
+
+## Still growing
+
+- The node that is asked merges a few bytes for each shard, and an event cursor has a position for each.
+- Each node saves each new placement whole: 120 KB at 1,000 nodes, about once a second while replicas move. The
+  directory then also plans all shards each round.
+- One node parses a gateway's whole feed. That grows with the rate, at about 1 us a row.
+
+## What didn't help
+
+A CSV handler that makes no string for a repeated or unused cell took the reader from 893-1,017 ns a row to 758-979, in
+three warm runs each of `MatchingCostBenchmark` on a crowded machine. The leader's figure, whose code was the same, moved as
+much, so the handler was dropped. The rest of the profile is flat.
+
+## A settlement file
+
+`reconcile FILE` held about 500 bytes for each row in a heap of 512 MB, and so spent its time collecting garbage at a million
+rows. A larger heap only moves that limit, and a merge needs both sides sorted. Rows and postings now go to temporary
+files by a hash of the operation, and each is compared alone; only what differs stays in memory. 1.2 million rows took 58 s
+on a crowded machine.
