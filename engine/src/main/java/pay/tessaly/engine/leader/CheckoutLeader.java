@@ -51,13 +51,18 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         inspector = new Inspector(orchestrator, dispatcher);
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
-        completions = new EarlyCompletions(context.reactor().loop(), orchestrator, watches::finishedEarly);
+        completions = new EarlyCompletions(context.reactor().loop(), orchestrator, this::completedEarly);
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
         steps = new StepSampler(
                 context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.scheduler().meters().watch(this::measure);
+    }
+
+    private void completedEarly(String id) {
+        watches.finishedEarly(id);
+        steps.completedEarly(id);
     }
 
     private void measure(Readings readings) {

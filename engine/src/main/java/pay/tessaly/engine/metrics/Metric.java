@@ -37,7 +37,7 @@ public enum Metric {
     AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result"),
     PARKED_HOLDS(
             Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads."),
-    CHECKOUT_STEP_DURATION(Type.TIMES, "Time of each step of one automatic checkout in 16, with its commit.", "step"),
+    CHECKOUT_STEP_DURATION(Type.TIMES, "Time of each step of one automatic checkout in 16.", "step"),
     COMMIT_WAIT_DURATION(Type.TIMES, "Time from a batch's first command until the batch was proposed.", "kind"),
     COMMIT_DURATION(Type.TIMES, "Time from a batch's proposal until it was committed.", "kind"),
     LEDGER_POST_DURATION(Type.TIMES, "Time from sending a batch of entries until the ledger acknowledged it."),

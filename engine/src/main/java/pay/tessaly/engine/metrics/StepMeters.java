@@ -8,7 +8,7 @@ import pay.tessaly.engine.json.Json;
 
 /** One reactor's histograms of where checkouts wait. Each is fed once a batch, or from a sample. */
 public final class StepMeters {
-    /** Each ends when its result is committed, so the four add up to a checkout's life on its shard. */
+    /** Each ends when its result can be shown, so the four add up to a checkout's life on its shard. */
     enum Step {
         ADMISSION,
         AUTHORIZATION,
