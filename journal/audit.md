@@ -32,7 +32,7 @@ comes in seller order, so each entry would redraw a whole cart. Drawing 2 millio
 time used is the latest of it, the last entry, the last gateway operation and the last read that found the checkout
 open. A 1% sample is followed with `?wait=`, and the report gives the gap between the two.
 
-**Parts don't talk.** Each process of a shared run audits its own checkouts and reads the whole journal. That needs no
+**Parts didn't talk,** until they came to [share the audit](shared-audit.md). Each audited its own checkouts and read the whole journal. That needs no
 coordinator, and costs N reads of the journal and a weaker lower bound on balance reads. Totals are compared only when
 the journal is the same before and after reading them, since another part may still be writing.
 

@@ -1,0 +1,33 @@
+# Instruments for distance and slow nodes
+
+## The problem
+
+0.2.2 was tuned on loopback, and its report hid what hurt elsewhere: a refusal counted as a fast submit, and the windows
+around a killed node left out the kill and the rejoin.
+
+## Slowing a node from outside
+
+The node has no switch for faults, since one in production is a hazard. For each, only the chosen way was built.
+
+| Fault | Chosen | Not chosen |
+| --- | --- | --- |
+| Distance | The relay that already cut nodes off holds each chunk until it is due | `netem` needs root. The relay's price is a second set of packets |
+| Disk | A preloaded library of ten lines, compiled for the run | A Java agent misses RocksDB's syncs. `strace` slows every other call too |
+| CPU | Stop and continue, within each 100 ms | A cgroup does the same, and needs root. Fewer CPUs can't give a share of one |
+
+## Timing a checkout's steps
+
+A clock read and a map entry for every checkout would tax the path that they measure. So steps are timed for one
+checkout in 16, picked by the hash that its id already has, and commits and posts once a batch.
+
+Commits in sequence can't be counted, since batches mix checkouts and some commits overlap the gateway's calls. `bench`
+gives the median added time in units of one commit, and of the round trip.
+
+A wrong turn: the heap's gauges first went into every node's `/metrics`. The simulation hashes each answer to show that a seed
+repeats, which real heap sizes would have broken. Only a real process adds them now.
+
+## A run that could not pass
+
+A workload that left every hold open failed with a clean audit. Nothing in it is ever final, so `final_within_s` had
+nothing to measure, and such a limit counts as missed. Letting an empty limit pass would have let any run pass that did
+nothing. An open hold is now timed until it is authorized, which the audit already demanded of it.
