@@ -36,3 +36,13 @@ commits silently. The planner waits. `cluster remove` is the operator's consent.
 - With all three seats on draining nodes, no slot was fit to lead, so the move never got past the leader (seed 399).
 
 After those, 2,000 seeds of `moves` passed, with 12,700 seats moved under every kind of fault.
+
+## The speed of a copy
+
+A move was capped at 16 MiB a second, and fetched, wrote and synced each piece in turn. Any fixed cap is wrong for most
+machines, so the pace now comes from the pieces themselves: the next is fetched while the last is written, and a move
+takes twice as long over each as the slower of the two did. Payments that queue for either slow it down.
+
+Several pieces in flight were not built: a piece ends where a record does, so the next one's start isn't known. Pieces
+grow to 4 MiB instead, where the round trip dominates and one passes within 10 ms. On a near link they stay at 512 KiB,
+since payments wait behind them.

@@ -11,8 +11,8 @@ import pay.tessaly.cluster.statemachine.Reactor;
 final class CopyBackoff {
     private static final long WAIT_MS = 30_000;
 
-    /** A shard that isn't seen to commit for this long is idle, or is waiting for this replica. */
-    private static final long STALLED_MS = 1000;
+    /** A shard that commits nothing for this long is idle, or is waiting for this replica. */
+    private static final long STALLED_MS = 500;
 
     private static final long POLL_MS = 200;
 
@@ -20,8 +20,8 @@ final class CopyBackoff {
     private final int shard;
     private long waitUntilMs = Long.MIN_VALUE;
     private long nextPollMs = Long.MIN_VALUE;
-    private long stalledAtMs;
-    private long sourceIndex;
+    private long sourceIndex = -1;
+    private long progressSeenMs;
 
     CopyBackoff(Reactor reactor, int shard) {
         this.reactor = reactor;
@@ -30,29 +30,30 @@ final class CopyBackoff {
 
     void onCopied() {
         waitUntilMs = reactor.loop().nowMs() + WAIT_MS;
-        stalledAtMs = Long.MAX_VALUE;
     }
 
-    /** It is asked again and again while the replica is behind. Only answers prolong the wait, so a dead peer can't. */
+    /** It is asked again and again while the replica is behind. No poll waits for another, which a dead peer may have. */
     boolean allowsCopyFrom(String address) {
         long nowMs = reactor.loop().nowMs();
-        stalledAtMs = Math.min(stalledAtMs, nowMs + STALLED_MS);
-        if (nowMs >= Math.min(waitUntilMs, stalledAtMs)
+        if (nowMs >= waitUntilMs
                 || !reactor.view().health().isImpaired()
                 || !reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             return true;
         }
         if (nowMs >= nextPollMs) {
             nextPollMs = nowMs + POLL_MS;
-            new RemoteReplica(reactor.router(), shard, address).appliedIndex(this::onSourceIndex);
+            new RemoteReplica(reactor.router(), shard, address).appliedIndex(index -> onSourceIndex(index, nowMs));
         }
         return false;
     }
 
-    private void onSourceIndex(long index) {
+    /** Silence shows no stall: this node's own slowness may cause it, and a silent peer would give no copy either. */
+    private void onSourceIndex(long index, long askedMs) {
         if (index > sourceIndex) {
             sourceIndex = index;
-            stalledAtMs = reactor.loop().nowMs() + STALLED_MS;
+            progressSeenMs = reactor.loop().nowMs();
+        } else if (askedMs - progressSeenMs >= STALLED_MS) {
+            waitUntilMs = Long.MIN_VALUE;
         }
     }
 }

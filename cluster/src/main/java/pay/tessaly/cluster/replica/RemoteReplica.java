@@ -24,11 +24,13 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY_PIECE).number(from).number(maxBytes), then);
     }
 
-    /** Gives 0 if there is no answer. From level V0_3 on. */
+    /** Gives nothing if there is no answer. From level V0_3 on. */
     void appliedIndex(LongConsumer then) {
-        fetch(
-                out -> out.number(Export.APPLIED_INDEX),
-                bytes -> then.accept(bytes == null ? 0 : new Decoder(bytes).number()));
+        fetch(out -> out.number(Export.APPLIED_INDEX), bytes -> {
+            if (bytes != null) {
+                then.accept(new Decoder(bytes).number());
+            }
+        });
     }
 
     /** Like {@link #history}, for a position that a client gave. */

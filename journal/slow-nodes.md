@@ -1,0 +1,33 @@
+# Slow nodes
+
+**Problem.** A checkout needs about five shards, so one slow leader ruined the tail of the whole cluster, and a slow node
+got its leaders back after each election. With 150 ms of delay on one node of six, 0.2.2 added 4,870 ms at p99.
+
+**Choice.** Three more checks for [node health](node-health.md). Each node measures its own delays, puts them in its
+answers to pings, and fails a check when its own is over a margin plus three times its peers' median.
+
+| Judge by | Why not, or why |
+| --- | --- |
+| Commit latency | A node without leaders has none, so it would get them back. It also can't tell slow from busy |
+| The reactors' lag | The busiest node would shed all its leaders onto the next, which then does the same |
+| **A probe for each resource** | The log's synced writes, or one a second of the probe's own. Time in which a reactor could run and didn't, by its thread's CPU clock. The shortest round trip |
+
+The first version passed its slow-node suite at once, and then impaired a node in 10 of 60 runs where none was slow:
+
+- **A crowded host.** Only a busy node feels a shortage of CPU, so the busiest was blamed. Now a node that hears of a
+  waiting peer spins for 300 ms, once, and reports what it got. An impaired node does the same every 2 s, since under a
+  quota it looks well at rest.
+- **Overload looked like a slow network,** because pings wait for reactors at both ends. Both ends' lag is now taken off.
+- Two were the simulation's own fault: its log writer read a clock that ran ahead with a reactor's work.
+
+The distance to another zone is the shortest round trip that was ever seen. So a node that is alone in its zone, and
+slow from its start, passes for far. A process that is paused often may fail `slow_disk` first, since its syncs are paused too.
+
+## As a follower
+
+- MicroRaft sent nothing after an answer that brought no new match index. If the slow follower happened to answer a
+  confirmation first, the next entry went only to it: p99 rose from 27 to 77 ms in one seed of 40. It is now prompted.
+- A follower that can't keep up copied the state again and again. It now waits 30 s, unless the shard has stalled.
+  That took three tries. Two polls in a row held a needed copy back for 8 s when the leader died between them. Taking
+  silence for a stall let a starved node, whose answers came late, copy every 7 s. Now only an answer shows a stall.
+
