@@ -1,6 +1,11 @@
 package pay.tessaly.simulation.suite;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.scale.ClusterWideReads;
 import pay.tessaly.simulation.scale.Outages;
 import pay.tessaly.simulation.scale.Rest;
@@ -20,6 +25,7 @@ public final class Large {
     /** The directory's leader hears 500 heartbeats a second at most, and a relay of the settlement feed 64 reads. */
     private static final long MAX_IDLE_PACKETS_PER_S = 1000;
 
+    private static final long MAX_IDLE_READS_PER_S = 150;
     private static final long MAX_QUICK_PACKETS_PER_S = 550;
     private static final long MAX_IDLE_BYTES_PER_S = 100_000;
 
@@ -53,7 +59,12 @@ public final class Large {
     }
 
     private static void checkIdle(World world, long seconds, long mostPackets) {
+        Map<Integer, Long> readsByShard = new HashMap<>();
+        world.wires().censorWith((_, _, packet) -> countReads(packet, readsByShard));
         Traffic idle = measure(world, "idle", seconds, () -> {});
+        world.wires().censorWith((_, _, packet) -> packet);
+        long reads = readsByShard.values().stream().max(Long::compare).orElse(0L) / seconds;
+        Violation.unless(reads <= MAX_IDLE_READS_PER_S, "an idle shard is read %d times a second", reads);
         long packets = idle.largest(0, Traffic.Counts::packetsIn) / seconds;
         long bytes = idle.largest(0, Traffic.Counts::bytes) / seconds;
         Violation.unless(
@@ -61,6 +72,19 @@ public final class Large {
                 "an idle node gets %d packets a second, or handles %d bytes",
                 packets,
                 bytes);
+    }
+
+    /** Several share a packet, so the packets alone would hide them. */
+    private static byte[] countReads(byte[] packet, Map<Integer, Long> byShard) {
+        Decoder in = new Decoder(packet);
+        in.number();
+        while (in.remaining() > 0) {
+            Message message = Message.read(in);
+            if (message.type() == Message.Type.READ && message.target() != Shard.DIRECTORY_ID) {
+                byShard.merge(message.target(), 1L, Long::sum);
+            }
+        }
+        return packet;
     }
 
     private static Traffic measure(World world, String when, long seconds, Runnable start) {
