@@ -65,10 +65,7 @@ public final class Views {
         if (capture.isDeclined()) {
             return "declined";
         }
-        // An automatic checkout's captures may have left early, which only its end rules out.
-        boolean ruledOut =
-                checkout.isFinal() || (checkout.order().manualCapture() && checkout.reason() != Checkout.Reason.NONE);
-        return capture.isWaived() || (capture.isUnused() && ruledOut) ? "canceled" : "pending";
+        return capture.isWaived() || (capture.isUnused() && checkout.rulesOutCaptures()) ? "canceled" : "pending";
     }
 
     public static void refund(Refund refund, JsonGenerator json) {

@@ -31,6 +31,9 @@ public final class Checkout implements Saga {
     /** A gateway that authorized within this will capture as soon, so packing the checkout would be wasted. */
     private static final long QUICK_GATEWAY_MS = 150;
 
+    private static final int CAPTURE_ASKED = 1;
+    private static final int CAPTURES_IN_DOUBT = 2;
+
     public enum Phase {
         AUTHORIZING,
         /** Funds are held, and a manual checkout waits to be captured. */
@@ -67,6 +70,10 @@ public final class Checkout implements Saga {
     private Phase phase = Phase.AUTHORIZING;
     private int version = 1;
     private boolean captureAsked;
+
+    /** It was given up while its captures could have left early. Never set below V0_3, where none does. */
+    private boolean capturesInDoubt;
+
     private int unposted;
     private long deadlineMs;
     private long changedAtMs;
@@ -91,7 +98,7 @@ public final class Checkout implements Saga {
             return Verdict.ALREADY_COMPLETED;
         }
         if (phase.isUndecided()) {
-            giveUp(why);
+            giveUp(why, context);
             advance(context);
         }
         return Verdict.OK;
@@ -110,7 +117,7 @@ public final class Checkout implements Saga {
 
     Verdict expire(Context context) {
         if (context.nowMs() >= dueMs()) {
-            giveUp(Reason.TIMED_OUT);
+            giveUp(Reason.TIMED_OUT, context);
             advance(context);
         }
         return Verdict.OK;
@@ -134,7 +141,7 @@ public final class Checkout implements Saga {
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
             steps.open(kind, leg, context);
         } else if (step.isDeclined()) {
-            giveUp(kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED);
+            giveUp(kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED, context);
         } else if (kind == Kind.REVERSAL) {
             post(EntryKind.CAPTURE_REVERSED, leg, step, context);
         }
@@ -172,7 +179,7 @@ public final class Checkout implements Saga {
     void clawedBack(boolean captureFailed, Context context) {
         if (phase.isUndecided() || phase == Phase.UNDOING) {
             if (captureFailed) {
-                giveUp(Reason.CAPTURE_DECLINED);
+                giveUp(Reason.CAPTURE_DECLINED, context);
             }
             advance(context);
         }
@@ -192,13 +199,19 @@ public final class Checkout implements Saga {
                 && steps.authorization().attempt() == 1;
     }
 
+    /** Whether a capture that it hasn't opened can never be made. Once true, that stays so, also across an upgrade. */
+    public boolean rulesOutCaptures() {
+        return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
+    }
+
     private boolean isReversalDue(int leg) {
         return steps.reversal(leg).withheldNext()
                 < order.legs().get(leg).split().amount();
     }
 
-    private void giveUp(Reason why) {
+    private void giveUp(Reason why, Context context) {
         if (phase.isUndecided()) {
+            capturesInDoubt = phase == Phase.AUTHORIZING && mayCaptureEarly(context.level());
             phase = Phase.UNDOING;
             steps.reason = why;
         }
@@ -256,8 +269,9 @@ public final class Checkout implements Saga {
         if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
+        boolean looksForCaptures = capturesInDoubt && mayCaptureEarly(context.level());
         for (int leg = 0; leg < order.legCount(); leg++) {
-            if (steps.capture(leg).isUnused() && steps.voiding().hasSucceeded() && mayCaptureEarly(context.level())) {
+            if (steps.capture(leg).isUnused() && steps.voiding().hasSucceeded() && looksForCaptures) {
                 steps.open(Kind.CAPTURE, leg, createdAtMs, context);
             }
             Step reversal = steps.reversal(leg);
@@ -362,7 +376,7 @@ public final class Checkout implements Saga {
                 .choice(phase)
                 .choice(reason())
                 .number(version)
-                .flag(captureAsked)
+                .number((captureAsked ? CAPTURE_ASKED : 0) | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0))
                 .number(unposted);
         out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
     }
@@ -373,7 +387,9 @@ public final class Checkout implements Saga {
         checkout.phase = in.choice(Phase.ALL);
         checkout.steps.reason = in.choice(Reason.ALL);
         checkout.version = in.count();
-        checkout.captureAsked = in.flag();
+        int flags = in.count();
+        checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
+        checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
         checkout.unposted = in.count();
         checkout.deadlineMs = checkout.createdAtMs + in.number();
         checkout.changedAtMs = checkout.createdAtMs + in.number();
