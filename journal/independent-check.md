@@ -135,7 +135,7 @@ half-captured checkouts. The stall's step tells the builds apart, but narrowly: 
 ## Before 0.3.0
 
 Eight sets of changes had landed side by side, each tested alone. Runs 30 and 31 found one fault between them, and a reading of
-the tests that their authors had changed found two more.
+the tests that their authors had changed found two more. Run 33, after commits had been overlapped, found the last.
 
 10. **After an upgrade, a webhook without `types` missed every new kind of event:** 26 of 11,837 in run 31. Release 0.2 stored its own
     list in place of the default. That list now reads as "all", and a webhook saved since says whether it is.
@@ -145,6 +145,9 @@ the tests that their authors had changed found two more.
     capacity of 40 to 100 calls a second stay at 50 to 63% refused. Clients that each wait for their answer would offer such a load. The gateway stays full,
     so no throughput is lost, but the order of priority is. At 3,000 a second and above it doesn't happen. Judging strays by the least share seen under the limit
     cured one of the three cases, and was dropped. It wasn't reproduced on real nodes.
+13. **During an upgrade, a leg went from `canceled` back to `pending`,** on 15 checkouts. Since captures may leave early, an undone checkout's legs
+    stay `pending` until its end, but 0.2 shows `canceled` at once. Asking the cluster's level would have left the same fault for checkouts that are
+    open when it rises. So a checkout now stores whether its captures were in doubt when it was given up.
 
 | Changed test | Verdict |
 | --- | --- |
@@ -159,6 +162,9 @@ the tests that their authors had changed found two more.
 | `FeedReadingTest` | Odd rows became breaks, as they must. Its search case predated the matching of answers, and now covers a wrong reference too |
 | `EarlyResends`, `SettlementFileTest`, `RocksLibraryTest`, `FinanceIT`, `TessalyTest` | As strict or stricter |
 | `MemoryFile` | Stricter: a disk that counts as damaged is excused from the comparison of histories, and a repaired one no longer is |
+| `early-resend`, changed again | Narrower: it waits for settled leaders, so it no longer meets a hand-over just after a pending payout is sent again for another amount. That payout then waits for an operator |
+| `FailingNodeIT` | Expects a full node to step aside, as it now must, and checks its 429 only if one comes. `node-health` has the case of all disks full |
+| `RetiredCallbackSecretTest`, `EventsIT`, `PaymentCommandsIT` | As strict or stricter |
 | `GossipPeersTest` | The push that its model gained is one that `Membership` makes |
 
 **One limit of this check is looser.** After a restore, a hold's cancel gets 503 for 65 s, where 0.2.2 took 34, so 24 holds of run 31 ended over 60 s
@@ -203,6 +209,8 @@ unpushed commits on top of the one named.
 | 29 | 46dc2d6, upgraded from 0.2.1 | 1313 | all, 3 at once | not noted | None broken in 43,293 payments; 190 s, with 19 of 33,014 shoppers left out, all in `partitions`. Its load is too light for the rule against surges, which that commit changes |
 | 30 | 673b1aa, upgraded from 0.2.2 | 1414 | `rolling`, `crashes`, in turn, as the check was | 5 to 36 | None broken in 11,380 payments |
 | 31 | The same | 1414 | `upgrade`, `old-backup`, `late-facts`, `dead-peer`, in turn | 11 to 53 | Finding 10, the 24 holds, and a false alarm: `capture_failed` was taken for an entry of the saga. Nothing else broken in 42,934 payments |
+| 32 | 97ff31c, upgraded from 0.2.2, 30 ms apart | 1515 | `callbacks` | 65 to 105 | Failed: 11.6% of the shoppers were left out. Nothing else broken in 16,262 payments |
+| 33 | 4ab505f, likewise | 1515 | `upgrade` | about 80 | Finding 13. Nothing else broken in 14,081 payments, so 10 is cured |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
