@@ -46,3 +46,7 @@ takes twice as long over each as the slower of the two did. Payments that queue 
 Several pieces in flight were not built: a piece ends where a record does, so the next one's start isn't known. Pieces
 grow to 4 MiB instead, where the round trip dominates and one passes within 10 ms. On a near link they stay at 512 KiB,
 since payments wait behind them.
+
+**The gain is not yet shown.** The one run, of `HISTORY_MB=2000 FILL_RATE=25000 CORES=4 FIRST_CPU=8 RAMP_S=5 WARM_S=25 HOLD_S=10 WINDOW_S=10 scripts/drill.sh rebuild 5000`,
+had a load average of over 100 on 32 cores. It replaced a node of 2.5 GB in 135 s, with indexing and hand-overs, which the
+old cap would have allowed too, and 1% of checkouts were refused. It was stopped before its wiped node and its audit.

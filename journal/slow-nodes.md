@@ -31,3 +31,17 @@ slow from its start, passes for far. A process that is paused often may fail `sl
   That took three tries. Two polls in a row held a needed copy back for 8 s when the leader died between them. Taking
   silence for a stall let a starved node, whose answers came late, copy every 7 s. Now only an answer shows a stall.
 
+## Measured
+
+In 40 seeds of `slow-node`, the slow node led nothing after 3.5 s on average with a slow disk, 4.3 s with a slow network and
+about 4 s with a slow CPU. The CPU's check has since been given 1.5 s more, for the peers' load tests.
+
+`tpay bench` played `sale.json`, cut to 65 s, with `--base 10000 --nodes 6 --server-cpus 8-19 --slow-at 35 --avoid-slow-node --slow-network 150`, on a busy machine:
+
+| Seconds | Accepted | Submit p99 | Added p99 |
+| --- | --- | --- | --- |
+| 25-35, healthy | 100% | 93 ms | 188 ms |
+| 35-45 | 99.0% | 711 ms | 2,896 ms |
+| 45-65 | 100% | 118 ms | 268 ms |
+
+With `--slow-cpu 20` the node gave up its leaders too, but other work had swamped the machine before the fault, so that run's figures say nothing.
