@@ -39,6 +39,12 @@ up to 50 ms and share one. Sending fewer was the other way, and would have slowe
 The planner is a pure function of the placement and the heartbeats, so it now runs only when one of them has changed.
 That needed no incremental planner. A node gets the leaders that changed since its own list, not all of them.
 
+In one run of `nodes-1000` with a temporary timer of thread CPU around each node's tasks, the busiest idle node used 10 ms
+a second and the median one 3.5. While a node joined, the busiest used 92. That leaves out sockets, TLS, disks and the collector.
+
+The first form of `growth` counted only packets, and passed with every shard polling the reader: 391 a second against
+319, since reads share packets. It now counts each shard's reads too.
+
 ## Still growing
 
 - The node that is asked merges a few bytes for each shard, and an event cursor has a position for each.
