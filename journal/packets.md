@@ -90,8 +90,11 @@ from second 40 to 70. Other work kept the machine's cores full, so the times say
 | --- | --- | --- | --- | --- |
 | 0.2.2 | 93 | | | |
 | 3 ms, relays, shared connections | 23 | 100% | 215 ms | 47 |
+| 2 ms, and heaps of 1.3 GB (`66519c2`) | 27 | 100% | 345 ms | 124 |
 
-Of the 23, clients had about 7 and the gateway 6. None of this has run on separate machines.
+Both audits were clean, and both runs missed the workload's 100 ms. Whether an idle machine meets it is unknown. There the
+count may be a little higher too, since a node that waits for a core batches more. Of the 23, clients had about 7 and the gateway 6.
+None of this has run on separate machines.
 
 ## Wrong guesses, and what is left
 
