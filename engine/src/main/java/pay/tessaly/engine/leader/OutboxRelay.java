@@ -20,7 +20,12 @@ import pay.tessaly.money.saga.Reply;
  */
 final class OutboxRelay {
     private static final int MAX_BATCH_ENTRIES = 2000;
-    private static final int MAX_IN_FLIGHT = 3;
+
+    /** Batches in flight to all ledger shards. With few of those, each commit's batch can leave without waiting. */
+    private static final int IN_FLIGHT_BUDGET = 24;
+
+    private static final int MIN_WINDOW = 3;
+    private static final int MAX_WINDOW = 8;
 
     private record Outage(long sinceMs, long retryAtMs) {}
 
@@ -104,7 +109,7 @@ final class OutboxRelay {
     private boolean mayPush(int ledgerShard) {
         Outage outage = outages[ledgerShard];
         return outage == null
-                ? inFlight[ledgerShard] < MAX_IN_FLIGHT
+                ? inFlight[ledgerShard] < Math.clamp(IN_FLIGHT_BUDGET / inFlight.length, MIN_WINDOW, MAX_WINDOW)
                 : inFlight[ledgerShard] == 0 && context.reactor().loop().nowMs() >= outage.retryAtMs;
     }
 
