@@ -1,0 +1,67 @@
+# Three commits in a row, not five
+
+## The problem
+
+With 30 ms between nodes, 0.2.2 added about 350 ms to a checkout at p99. Five commits ran one after another: the order, the
+authorization's outcome, the captures' outcomes, the ledger's postings and their acknowledgement. Two of them record nothing
+that can't be learned again, yet the next step waited for each.
+
+The floor is five round trips, 150 ms: forward and answer, commit the order, commit the captures with the outbox, reach the
+ledger and hear back, and commit there. The outbox can't leave sooner, since a cancel may still win until that commit.
+
+## What each change gained
+
+`scripts/simulate.sh far-apart --seeds 5` runs 1,500 four-leg checkouts at 300 a second on three nodes, in virtual time. The
+figures are ms added, the mean of five seeds. They include each seed's own latency, of up to 5 ms a hop, on all hops, so they
+lie above the floor. Each change was switched off by a one-line edit.
+
+| | One round in flight, p50 / p99 | Rounds that overlap, p50 / p99 |
+| --- | --- | --- |
+| Neither | 296 / 330 | 239 / 275 |
+| Early completions (1b8e562) | 250 / 290 | 205 / 239 |
+| Early captures (40b4aa1) | 249 / 287 | 205 / 241 |
+| Both | 202 / 240 | 171 / 206 |
+| Both, and 8 outbox batches in flight to a ledger shard, not 3 | | 166 / 192 |
+| The same with 16 | | 166 / 189 |
+
+The window of 3 had been enough for a shard that committed once a round trip. It is now 8 only where there are few ledger
+shards, since on a large cluster the number of batches is what costs. The number of commands is unchanged. The leader does one
+more look-up of the checkout and keeps one small record for it; that cost wasn't measured.
+
+## Early captures
+
+The rules are beside the code, in `EarlyCaptures`. Choices:
+
+- **Only a leader that opened the authorization itself sends early.** One that inherited it must look each capture up first
+  anyway. In return a leader knows that its own authorization's captures are unused, so a hold that a callback brings costs no look-ups.
+- **No new state.** Whether captures may have left follows from the shard's level, the order and the attempt's number.
+- **An undone checkout opens its captures after the void, as look-ups.** The ordinary steps then outwait a pending one, refund,
+  and post. Sending them to be declined would have been less code, but costs the gateway a write for each leg and shows the legs
+  as `declined`. The price is one read a leg, only for a checkout that is undone before its hold commits. Until then its legs
+  read `pending`, where they used to read `canceled` at once.
+- **A spare hold's captures are refunded only once the checkout is final.** A deposed leader passes its outcomes on, so until
+  then the checkout may count such a capture as its own. The capture and its refund appear as two breaks that cancel out. If 20
+  keys in a row fail, the capture's break stands alone.
+
+## Early completions
+
+The rules are in `EarlyCompletions`. The early `version` is the committed one plus 1, since nothing else changes a checkout that
+waits for the ledger. The feed and the lists wait for the commit. Answering `more: true` instead would never let a reader of a
+busy shard finish.
+
+`finished_at` has no perfect answer, because the moment that the leader heard from the ledger is durable nowhere:
+
+| Option | Fault |
+| --- | --- |
+| Always the time of the decision | It never changes, but it is two round trips early, and would flatter every measurement |
+| The leader's time, carried in the acknowledgement | After a failover it moves to after a client saw the checkout final |
+| **The leader's time, and the decision's for what a leader inherits** | After a failover it can move back by the trip to the ledger |
+
+The price of rule 3: while the ledger is out of reach, a new leader answers 503 for the checkouts that it inherited at that
+step, and its feed says `more: true`. The list of stuck checkouts still shows them, as `authorized`, since an operator needs it then.
+
+## What the planted bugs taught
+
+`scripts/planted/overlaps.sh` has one for each rule, and `no-backup-hold` covers the backup's. Taking a pending capture for none
+was at first not found: the scripts' pending captures were all decided before the void was. They now also use a card whose
+captures stay pending for 30 s.
