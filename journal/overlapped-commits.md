@@ -53,9 +53,12 @@ busy shard finish.
 
 | Option | Fault |
 | --- | --- |
-| Always the time of the decision | It never changes, but it is two round trips early, and would flatter every measurement |
 | The leader's time, carried in the acknowledgement | After a failover it moves to after a client saw the checkout final |
-| **The leader's time, and the decision's for what a leader inherits** | After a failover it can move back by the trip to the ledger |
+| The same, but the decision's for what a leader inherits (1b8e562) | Built first. After a failover it moves back, so the event differs from the answer: 4 of 40 seeds of `reconcile` failed |
+| **Always the time of the decision** | It never changes, but it comes before the ledger's commit |
+
+A final answer must never change, so the last won. **It flatters any figure that is read from `finished_at` or `posted_at`,** by about
+one and a half round trips between nodes: the ledger's commit and its answer. The table above is what waiting clients saw.
 
 The price of rule 3: while the ledger is out of reach, a new leader answers 503 for the checkouts that it inherited at that
 step, and its feed says `more: true`. The list of stuck checkouts still shows them, as `authorized`, since an operator needs it then.

@@ -28,4 +28,4 @@ plant feed-skips-inherited early-completions leader/EarlyCompletions \
 plant feed-skips-proposed early-completions leader/EarlyCompletions 'awaitingCommit.getFirst().commits <= committed' true
 plant complete-on-one-sale early-completions leader/EarlyCompletions 'salesLeft = checkout.unposted()' 'salesLeft = 1'
 plant early-version early-completions checkout/Checkout 'completed.version = version + 1' 'completed.version = version + 2'
-plant successor-finishes-later early-completions leader/OutboxRelay 'droppedUpTo[ledgerShard] < inheritedUpTo[ledgerShard]' false
+plant finish-time-moves early-completions checkout/Orchestrator 'context.timeless()' context

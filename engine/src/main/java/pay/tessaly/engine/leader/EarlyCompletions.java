@@ -43,7 +43,6 @@ final class EarlyCompletions implements ReadBarrier {
     private static final class Progress {
         final Checkout checkout;
         int salesLeft;
-        long completedAtMs;
 
         Progress(Checkout checkout) {
             this.checkout = checkout;
@@ -88,7 +87,6 @@ final class EarlyCompletions implements ReadBarrier {
         orchestrator.forEachSale(posted.ledgerShard(), after, posted.upTo(), checkout -> {
             Progress progress = byId.computeIfAbsent(checkout.key(), _ -> new Progress(checkout));
             if (--progress.salesLeft == 0) {
-                progress.completedAtMs = posted.completedAtMs();
                 proposed++;
                 inherited.remove(checkout.key());
                 onCompleted.accept(checkout.key());
@@ -101,9 +99,7 @@ final class EarlyCompletions implements ReadBarrier {
     @Nullable
     Checkout find(String id) {
         Progress progress = byId.get(id);
-        return progress == null || progress.salesLeft > 0
-                ? null
-                : progress.checkout.asCompleted(progress.completedAtMs);
+        return progress == null || progress.salesLeft > 0 ? null : progress.checkout.asCompleted(0);
     }
 
     /** Whether an earlier leader may have shown it as completed, which this one can't yet. */

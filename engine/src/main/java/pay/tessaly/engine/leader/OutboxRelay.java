@@ -43,9 +43,6 @@ final class OutboxRelay {
     /** What the shard has been told to drop. It falls behind while a backup holds the outbox. */
     private final long[] droppedUpTo;
 
-    /** The entries that were owed when this term began. */
-    private final long[] inheritedUpTo;
-
     /** For each ledger shard whose last batch failed. Until one gets through, it is sent one at a time, after a pause. */
     private final @Nullable Outage[] outages;
 
@@ -66,8 +63,6 @@ final class OutboxRelay {
                 .mapToLong(outbox::acknowledged)
                 .toArray();
         droppedUpTo = postedUpTo.clone();
-        inheritedUpTo =
-                IntStream.range(0, inFlight.length).mapToLong(outbox::last).toArray();
     }
 
     /** Waits until the whole of the current commit is applied. */
@@ -147,23 +142,13 @@ final class OutboxRelay {
     private void dropPosted(int ledgerShard) {
         if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !barrier.isHolding()) {
             long after = droppedUpTo[ledgerShard];
-            var posted = new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard], completedAtMs(ledgerShard));
+            var posted = new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]);
             droppedUpTo[ledgerShard] = posted.upTo();
             leader.propose(posted);
             if (completions.isEnabled()) {
                 completions.proposed(posted, after);
             }
         }
-    }
-
-    /** The time that an earlier leader showed is lost with it, and no checkout may finish after it was seen final. */
-    private long completedAtMs(int ledgerShard) {
-        if (!completions.isEnabled()) {
-            return CheckoutCommand.Posted.AT_COMMIT;
-        }
-        return droppedUpTo[ledgerShard] < inheritedUpTo[ledgerShard]
-                ? CheckoutCommand.Posted.AT_DECISION
-                : context.reactor().loop().wallMs();
     }
 
     void end() {

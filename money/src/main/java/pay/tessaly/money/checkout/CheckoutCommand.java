@@ -170,33 +170,11 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /**
-     * A ledger shard has posted this shard's outbox up to and including entry number {@code upTo}.
-     *
-     * @param completedAtMs when the checkouts that this completes finished, which their leader shows before it commits
-     */
-    record Posted(int ledgerShard, long upTo, long completedAtMs) implements CheckoutCommand {
-        /** The only time that release 0.2 knows. */
-        public static final long AT_COMMIT = 0;
-
-        /** When each one's completion was decided, which is before anyone can have seen it. */
-        public static final long AT_DECISION = 1;
-
-        public Posted(int ledgerShard, long upTo) {
-            this(ledgerShard, upTo, AT_COMMIT);
-        }
-
-        @Override
-        public FeatureLevel since() {
-            return completedAtMs == AT_COMMIT ? FeatureLevel.V0_2 : FeatureLevel.V0_3;
-        }
-
+    /** A ledger shard has posted this shard's outbox up to and including entry number {@code upTo}. */
+    record Posted(int ledgerShard, long upTo) implements CheckoutCommand {
         @Override
         public void write(Encoder out) {
             out.number(POSTED).number(ledgerShard).number(upTo);
-            if (completedAtMs != AT_COMMIT) {
-                out.number(completedAtMs);
-            }
         }
     }
 
@@ -210,7 +188,7 @@ public sealed interface CheckoutCommand extends Command {
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
-            case POSTED -> new Posted(in.count(), in.number(), in.remaining() > 0 ? in.number() : Posted.AT_COMMIT);
+            case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE -> new WakeDue(in.count());
             case PARK -> new Park(in.list(Decoder::text));
             case CAPTURED -> Captured.read(in);

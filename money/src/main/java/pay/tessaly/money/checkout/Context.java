@@ -7,8 +7,9 @@ import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
 record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks, FeatureLevel level) {
-    Context at(long otherMs) {
-        return new Context(otherMs, outbox, effects, clawbacks, level);
+    /** Leaves a checkout's time of change as it is. */
+    Context timeless() {
+        return new Context(0, outbox, effects, clawbacks, level);
     }
 
     void post(Entry entry, @Nullable Checkout waiting) {

@@ -52,9 +52,9 @@ public final class Orchestrator implements SagaStateMachine {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
-            case CheckoutCommand.Posted(int ledgerShard, long upTo, long completedAtMs) -> {
-                Context forSales =
-                        completedAtMs == CheckoutCommand.Posted.AT_COMMIT ? context : context.at(completedAtMs);
+            case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
+                // A completion is shown before this commits, so its time must stay that of the decision.
+                Context forSales = level.atLeast(FeatureLevel.V0_3) ? context.timeless() : context;
                 outbox.acknowledge(ledgerShard, upTo, owed -> posted(owed, isSale(owed) ? forSales : context));
                 yield Verdict.OK;
             }

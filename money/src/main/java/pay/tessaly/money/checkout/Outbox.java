@@ -86,11 +86,6 @@ public final class Outbox implements Encodable {
         return queues.get(ledgerShard).acknowledged;
     }
 
-    /** The number of a ledger shard's latest entry. */
-    public long last(int ledgerShard) {
-        return acknowledged(ledgerShard) + queues.get(ledgerShard).entries.size();
-    }
-
     public int ledgerShards() {
         return queues.size();
     }

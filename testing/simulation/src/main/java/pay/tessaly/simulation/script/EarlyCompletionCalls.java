@@ -62,12 +62,12 @@ public final class EarlyCompletionCalls implements Scenario {
                 "{\"seller\": \"a\", \"amount\": 1}",
                 reply -> !reply.text("status").equals("failed"));
         for (long waitedMs = 0; waitedMs < ASK_FOR_MS; waitedMs += 50) {
-            askInEveryWay(seen, fate);
+            askInEveryWay(seen);
             stage.passMs(50);
         }
         stage.letThrough(_ -> true);
         stage.passMs(5000);
-        Violation.unless(isSame(world.client().await("GET", PATH, ""), seen, fate), "it ends unlike %s", seen);
+        Violation.unless(isSame(world.client().await("GET", PATH, ""), seen), "it ends unlike %s", seen);
         time.count("early completions whose leader " + fate, 1);
     }
 
@@ -81,10 +81,10 @@ public final class EarlyCompletionCalls implements Scenario {
                 }));
     }
 
-    private void askInEveryWay(Reply seen, Fate fate) {
-        ask("GET", PATH, "", reply -> isSame(reply, seen, fate));
-        ask("PUT", PATH, ORDER, reply -> isSame(reply, seen, fate));
-        ask("POST", PATH + "/capture", "", reply -> isSame(reply, seen, fate));
+    private void askInEveryWay(Reply seen) {
+        ask("GET", PATH, "", reply -> isSame(reply, seen));
+        ask("PUT", PATH, ORDER, reply -> isSame(reply, seen));
+        ask("POST", PATH + "/capture", "", reply -> isSame(reply, seen));
         ask("GET", PATH + "/timeline", "", reply -> !reply.body().toString().contains("\"authorized\""));
         ask(
                 "GET",
@@ -95,12 +95,8 @@ public final class EarlyCompletionCalls implements Scenario {
         ask("GET", "/v1/accounts/gateway:clearing?currency=USD", "", reply -> reply.number("debits") == 1500);
     }
 
-    /** A new leader can't know the time that was shown, and gives an earlier one. */
-    private static boolean isSame(Reply reply, Reply seen, Fate fate) {
-        int later = reply.text("finished_at").compareTo(seen.text("finished_at"));
-        return reply.text("status").equals("completed")
-                && reply.number("version") == seen.number("version")
-                && (fate == Fate.CARRIES_ON ? later == 0 : later <= 0);
+    private static boolean isSame(Reply reply, Reply seen) {
+        return reply.body().equals(seen.body());
     }
 
     private void ask(String method, String target, String json, Predicate<Reply> agrees) {
