@@ -58,7 +58,7 @@ busy shard finish.
 | **Always the time of the decision** | It never changes, but it comes before the ledger's commit |
 
 A final answer must never change, so the last won. **It flatters any figure that is read from `finished_at` or `posted_at`,** by about
-one and a half round trips between nodes: the ledger's commit and its answer. The table above is what waiting clients saw.
+one and a half round trips between nodes: the ledger's commit and its answer. The table above, like the added time that `load` and `bench` report, is what waiting clients saw.
 
 The price of rule 3: while the ledger is out of reach, a new leader answers 503 for the checkouts that it inherited at that
 step, and its feed says `more: true`. The list of stuck checkouts still shows them, as `authorized`, since an operator needs it then.

@@ -99,7 +99,7 @@ final class EarlyCompletions implements ReadBarrier {
     @Nullable
     Checkout find(String id) {
         Progress progress = byId.get(id);
-        return progress == null || progress.salesLeft > 0 ? null : progress.checkout.asCompleted(0);
+        return progress == null || progress.salesLeft > 0 ? null : progress.checkout.asCompleted();
     }
 
     /** Whether an earlier leader may have shown it as completed, which this one can't yet. */

@@ -165,13 +165,13 @@ public final class Checkout implements Saga {
     }
 
     /** What it will be when its last sale is acknowledged. Nothing else changes a checkout that waits for that. */
-    public Checkout asCompleted(long atMs) {
+    public Checkout asCompleted() {
         Checkout completed = new Checkout(id, order, steps, createdAtMs);
         completed.phase = Phase.COMPLETED;
         completed.version = version + 1;
         completed.captureAsked = captureAsked;
         completed.deadlineMs = deadlineMs;
-        completed.changedAtMs = Math.max(changedAtMs, atMs);
+        completed.changedAtMs = changedAtMs;
         return completed;
     }
 
