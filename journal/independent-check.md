@@ -211,6 +211,7 @@ unpushed commits on top of the one named.
 | 31 | The same | 1414 | `upgrade`, `old-backup`, `late-facts`, `dead-peer`, in turn | 11 to 53 | Finding 10, the 24 holds, and a false alarm: `capture_failed` was taken for an entry of the saga. Nothing else broken in 42,934 payments |
 | 32 | 97ff31c, upgraded from 0.2.2, 30 ms apart | 1515 | `callbacks` | 65 to 105 | Failed: 11.6% of the shoppers were left out. Nothing else broken in 16,262 payments |
 | 33 | 4ab505f, likewise | 1515 | `upgrade` | about 80 | Finding 13. Nothing else broken in 14,081 payments, so 10 is cured |
+| 34 | a0e83ef, likewise | 1515 | `upgrade` | 30 to 65 | None broken in 11,797 payments |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within
