@@ -137,6 +137,7 @@ public final class Suites {
                     SlownessSuites.all(),
                     StorageSuites.all(),
                     ConsensusSuites.all(),
+                    RoundSuites.all(),
                     HoldSuites.all())
             .flatMap(each -> each)
             .toList();

@@ -26,7 +26,7 @@ public final class MemoryDisk implements Disk {
     private static final long ROOMY_BYTES = 1L << 40;
 
     private final Timeline time;
-    private final long syncUs;
+    private long syncUs;
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
     private final NavigableMap<String, MemoryIndex> indexes = new TreeMap<>();
     private @Nullable NodeProcess user;
@@ -112,6 +112,11 @@ public final class MemoryDisk implements Disk {
             losePower();
             throw new NodeProcess.Death();
         }
+    }
+
+    /** From now on, a sync takes from half to twice this. */
+    public void setSyncUs(long typicalUs) {
+        syncUs = typicalUs;
     }
 
     private void waitForDevice() {

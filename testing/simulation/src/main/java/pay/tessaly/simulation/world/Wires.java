@@ -29,12 +29,15 @@ public final class Wires {
 
     private record Active(Trouble trouble, List<Runnable> held) {}
 
+    private static final long STEADY_LATENCY_US = 100;
+
     private final Timeline time;
     private final long latencyUs;
     private final List<Active> troubles = new ArrayList<>();
     private Watcher watcher = (_, _, _) -> {};
     private Censor censor = (_, _, packet) -> packet;
     private ToLongBiFunction<Machine, Machine> distanceMs = (_, _) -> 0;
+    private boolean steady;
     private long quietAtUs;
     private UnaryOperator<byte[]> forger = _ -> new byte[0];
 
@@ -50,6 +53,11 @@ public final class Wires {
     /** From now on, each packet from one machine to another takes this much longer. */
     public void setDistance(ToLongBiFunction<Machine, Machine> oneWayMs) {
         distanceMs = oneWayMs;
+    }
+
+    /** From now on the network itself is quick and steady, so that packets keep their order unless they meet trouble. */
+    public void keepOrder() {
+        steady = true;
     }
 
     public void censorWith(Censor next) {
@@ -106,7 +114,7 @@ public final class Wires {
     }
 
     long latencyUs() {
-        return time.random().nextLong(latencyUs / 2, 2 * latencyUs);
+        return steady ? STEADY_LATENCY_US : time.random().nextLong(latencyUs / 2, 2 * latencyUs);
     }
 
     private void arriveLate(long mostMs, Runnable arrival) {
