@@ -44,7 +44,10 @@ public final class Consensus {
     static final long HEARTBEAT_TIMEOUT_MS = 700;
 
     /** A follower helps elect nobody for the heartbeat timeout after it last heard its leader. The rest is slack. */
-    public static final long LEASE_MS = 600;
+    public static final long LEASE_MS = HEARTBEAT_TIMEOUT_MS * 3 / 4;
+
+    /** The same wait while a leader may run release 0.2, whose lease is longer. */
+    private static final long OLDER_TIMEOUT_MS = 800;
 
     /** The leader steps back one entry a round trip. A follower that still fails after this long copies the state. */
     private static final long MAX_FAILING_MS = 300;
@@ -85,6 +88,9 @@ public final class Consensus {
         boolean counts(int replicaId);
 
         List<Integer> succession();
+
+        /** Whether every node runs release 0.3 or later. */
+        boolean isUpgraded();
     }
 
     private final int replicaId;
@@ -324,7 +330,10 @@ public final class Consensus {
 
     /** A replica that has just started may have renewed a lease right before, so it lets that run out first. */
     private void handleIfMayElect(RaftMessage message, LogPosition candidate) {
-        if (loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS && owner.isTrusted(candidate)) {
+        long waitMs = owner.isUpgraded() ? HEARTBEAT_TIMEOUT_MS : OLDER_TIMEOUT_MS;
+        long silentMs = loop.nowMs() - followedMs;
+        boolean libraryIsEarly = silentMs >= HEARTBEAT_TIMEOUT_MS && silentMs < waitMs;
+        if (loop.nowMs() - startedMs > waitMs && !libraryIsEarly && owner.isTrusted(candidate)) {
             node.handle(message);
         }
     }

@@ -161,10 +161,10 @@ final class Voter implements Consensus.Owner {
 
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
-        if (!hasMarks() || consensus == null || reactor.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(replicaId)) {
+        if (!isUpgraded() || consensus == null || reactor.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(replicaId)) {
             shared.departure().release(shardId);
         }
-        if (hasMarks() && batcher == null) {
+        if (isUpgraded() && batcher == null) {
             peers.broadcast(Kind.STOPPING, _ -> {});
         }
     }
@@ -180,7 +180,7 @@ final class Voter implements Consensus.Owner {
         } else if (abandoned != Shard.NO_REPLICA_ID) {
             quorum.hurry();
         }
-        QuorumMark next = hasMarks() && !current.isMarking() ? quorum.next(group, shard()) : null;
+        QuorumMark next = isUpgraded() && !current.isMarking() ? quorum.next(group, shard()) : null;
         if (next != null) {
             announce(next);
             current.mark(next);
@@ -360,7 +360,8 @@ final class Voter implements Consensus.Owner {
         return consensus != null && consensus.leader() != Shard.NO_REPLICA_ID;
     }
 
-    private boolean hasMarks() {
+    @Override
+    public boolean isUpgraded() {
         return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
     }
 
