@@ -78,6 +78,7 @@ public final class RoundCloseCalls implements Scenario {
         stage.passMs(ROUND_MS);
 
         stage.letThrough(message -> !message.involves(old));
+        stage.keepInformed(machine -> machine != old);
         world.client().call(early.from(), "PUT", PATH, Probe.CHECKOUT, replies::add);
         stage.await(() -> !replies.isEmpty(), "a successor's write");
         Reply saved = replies.removeFirst();
@@ -88,6 +89,7 @@ public final class RoundCloseCalls implements Scenario {
         stage.passMs(ROUND_MS);
 
         release.run();
+        stage.keepInformed(_ -> true);
         stage.letThrough(_ -> true);
         stage.await(() -> !replies.isEmpty(), "the read's answer");
         Reply read = replies.getFirst();
