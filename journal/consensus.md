@@ -27,7 +27,7 @@ was to force an election. Here a follower that keeps failing appends copies the 
 
 **It can sit on an entry.** If a read's confirmation is in flight when an entry is added, the answer doesn't make it send
 the entry, which waits for the next heartbeat. One round in flight, either a batch or a confirmation, avoids that. It is
-also what makes batches size themselves.
+also what makes batches size themselves. Where the network is far, [rounds now overlap](overlapped-rounds.md).
 
 **Reads** ride the next round rather than trusting a lease, so that a paused or slow clock can't make one stale.
 

@@ -79,6 +79,10 @@ find the gateway's time, and would also leave the whole backlog waiting up to 30
 At a median of 12 s that alone took a minute to adapt, and accepted 81%: the probe was usually a replay, which got 409 at once. A 409 after our own timeout is itself a
 sample, and with it all 12 seeds accepted every checkout.
 
+Later 3 of 18 seeds failed, and accepted as few as 36%. In the one that we traced, replays timed out too, so there were no 409s, and a few probes moved the
+average too slowly. A probe's answer now sets the mean outright. 1 of 24 seeds still fails, at 97% against a limit of 99%. Sharing the probe's time
+with every kind of call, and not only with those that were timing out, changed nothing that we could see.
+
 ## At full size
 
 One run each, on a machine that was far too busy for timings to mean anything.

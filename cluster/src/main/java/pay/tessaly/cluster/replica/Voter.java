@@ -161,7 +161,10 @@ final class Voter implements Consensus.Owner {
 
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
-        if (!isUpgraded() || consensus == null || reactor.loop().nowMs() - ledMs > LEADERLESS_MS || mayStop(replicaId)) {
+        if (!isUpgraded()
+                || consensus == null
+                || reactor.loop().nowMs() - ledMs > LEADERLESS_MS
+                || mayStop(replicaId)) {
             shared.departure().release(shardId);
         }
         if (isUpgraded() && batcher == null) {

@@ -36,13 +36,21 @@ public final class RoundTrips implements Scenario {
         world.wires().keepOrder();
         world.machines().forEach(machine -> machine.disk().setSyncUs(1000));
         moveApart(world, ONE_WAY_MS);
-        Machine leader = world.machines().stream().filter(each -> each.leads(SHARD)).findFirst().orElseThrow();
-        Machine follower = time.any(world.machines().stream().filter(each -> each != leader).toList());
+        Machine leader = world.machines().stream()
+                .filter(each -> each.leads(SHARD))
+                .findFirst()
+                .orElseThrow();
+        Machine follower = time.any(
+                world.machines().stream().filter(each -> each != leader).toList());
         leader.delayLogWrites(leaderDiskMs);
-        time.repeat(MEAN_GAP_MS, world::isFaulty, () -> world.client()
-                .call(follower, "PUT", "/v1/checkouts/far-" + sent++, Probe.CHECKOUT, writes::add));
-        time.repeat(MEAN_GAP_MS, world::isFaulty, () -> world.client()
-                .call(follower, "GET", "/v1/checkouts/none-" + sent++, "", reads::add));
+        time.repeat(
+                MEAN_GAP_MS,
+                world::isFaulty,
+                () -> world.client().call(follower, "PUT", "/v1/checkouts/far-" + sent++, Probe.CHECKOUT, writes::add));
+        time.repeat(
+                MEAN_GAP_MS,
+                world::isFaulty,
+                () -> world.client().call(follower, "GET", "/v1/checkouts/none-" + sent++, "", reads::add));
     }
 
     /** Lets time pass until the leaders know of it. */
@@ -65,7 +73,10 @@ public final class RoundTrips implements Scenario {
     }
 
     private long p99Us(String kind, List<Reply> replies) {
-        long[] tookUs = replies.stream().mapToLong(reply -> reply.receivedUs() - reply.sentUs()).sorted().toArray();
+        long[] tookUs = replies.stream()
+                .mapToLong(reply -> reply.receivedUs() - reply.sentUs())
+                .sorted()
+                .toArray();
         long p99Us = tookUs[tookUs.length * 99 / 100];
         time.count(kind + " p50 in us, summed over seeds", tookUs[tookUs.length / 2]);
         time.count(kind + " p99 in us, summed over seeds", p99Us);

@@ -23,8 +23,10 @@ final class RoundSuites {
         return Stream.of(
                 new Listed(new Suite("far-apart", RoundSuites::brief, world -> List.of(new RoundTrips(world, 0))), 2),
                 new Listed(
-                        new Suite("far-slow-leader", RoundSuites::brief, world -> List.of(new RoundTrips(world, 60))), 2),
-                new Listed(new Suite("far-faults", time -> oneShard(time).withFaultyMs(6000), RoundSuites::farFaults), 20),
+                        new Suite("far-slow-leader", RoundSuites::brief, world -> List.of(new RoundTrips(world, 60))),
+                        2),
+                new Listed(
+                        new Suite("far-faults", time -> oneShard(time).withFaultyMs(6000), RoundSuites::farFaults), 20),
                 new Listed(
                         new Suite(
                                 "round-close-calls",
