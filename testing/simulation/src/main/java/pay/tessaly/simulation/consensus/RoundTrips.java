@@ -23,7 +23,6 @@ public final class RoundTrips implements Scenario {
     /** Leaders have gone home by then, and have forgotten the network on which the cluster was founded. */
     private static final long SETTLE_MS = 11_000;
 
-    private final World world;
     private final Timeline time;
     private final List<Reply> writes = new ArrayList<>();
     private final List<Reply> reads = new ArrayList<>();
@@ -31,7 +30,6 @@ public final class RoundTrips implements Scenario {
 
     /** @param leaderDiskMs how much longer each write of the leader's log takes */
     public RoundTrips(World world, long leaderDiskMs) {
-        this.world = world;
         time = world.time();
         world.wires().keepOrder();
         world.machines().forEach(machine -> machine.disk().setSyncUs(1000));
