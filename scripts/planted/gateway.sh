@@ -19,7 +19,7 @@ plant call-not-driven console gateway/CallDispatcher 'calls.add(inFlightCall' 'i
 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults raft/Consensus 'default -> log.whenDurable(send);' 'default -> send.run();' \
-  'log.whenDurable(() -> onAppended(from, response))' 'onAppended(from, response)'
+  'acks.offer(from, response.getLastLogIndex(), () -> onAppended(from, response))' 'onAppended(from, response)'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
 plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''
