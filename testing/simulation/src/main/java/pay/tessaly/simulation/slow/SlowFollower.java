@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.slow;
 
 import java.util.List;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
@@ -52,8 +53,12 @@ public final class SlowFollower implements Scenario {
     }
 
     private long countSnapshots(Message message) {
-        if (message.type() == Message.Type.FETCH && message.body().fork().count() == SNAPSHOT) {
-            snapshots++;
+        if (message.type() == Message.Type.FETCH) {
+            Decoder request = message.body().fork();
+            // The caller's reactor and the call's id come first.
+            request.number();
+            request.number();
+            snapshots += request.count() == SNAPSHOT ? 1 : 0;
         }
         return 0;
     }
