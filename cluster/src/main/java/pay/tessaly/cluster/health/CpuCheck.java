@@ -18,6 +18,9 @@ final class CpuCheck {
     /** A peer that waits again within this time gets the result of the last test. */
     private static final long KEEP_RESULT_MS = 10_000;
 
+    /** A node that gets less of its CPUs than this is short of them, whatever its peers use. */
+    private static final long MIN_BUSY_PER_MILLE = 250;
+
     private final CpuProbe probe;
     private final NodeHealth health;
     private final DelayCheck check;
@@ -25,6 +28,7 @@ final class CpuCheck {
     private long nextTestMs = Long.MIN_VALUE;
     private long keepResultUntilMs = Long.MIN_VALUE;
     private long loadedDelayMs;
+    private long busyPerMille;
 
     CpuCheck(CpuProbe probe, NodeHealth health) {
         this.probe = probe;
@@ -38,7 +42,9 @@ final class CpuCheck {
     }
 
     void update(List<Delays> peers, long nowMs) {
-        long waitMs = probe.takeWaitMs();
+        busyPerMille = probe.takeBusyPerMille();
+        long measuredMs = probe.takeWaitMs();
+        long waitMs = !onProbation && isMerelyOverloaded(busyPerMille, peers) ? 0 : measuredMs;
         long loadedMs = probe.takeLoadedWaitMs();
         loadedDelayMs = nowMs < keepResultUntilMs ? loadedMs : 0;
         if (peers.stream().anyMatch(peer -> peer.cpuMs() > MARGIN_MS)) {
@@ -55,6 +61,24 @@ final class CpuCheck {
         check.update(
                 onProbation ? Math.max(waitMs, loadedMs) : waitMs,
                 peers.stream().mapToLong(peer -> Math.max(peer.cpuMs(), peer.loadedCpuMs())));
+    }
+
+    /**
+     * A node that has too much work waits for its CPUs too, behind its own threads and the kernel's. But it gets about as
+     * much of them as its peers do, and its leaders would only overload the next node, and then the one after.
+     */
+    static boolean isMerelyOverloaded(long busyPerMille, List<Delays> peers) {
+        long usual = peers.stream()
+                .mapToLong(Delays::busyPerMille)
+                .sorted()
+                .skip(peers.size() / 2)
+                .findFirst()
+                .orElse(0);
+        return busyPerMille >= Math.max(MIN_BUSY_PER_MILLE, usual * 2 / 3);
+    }
+
+    long busyPerMille() {
+        return busyPerMille;
     }
 
     long delayMs() {

@@ -49,6 +49,7 @@ final class CpuProbe {
 
     private final List<Loop> loops;
     private final Mean waits = new Mean();
+    private final Mean busy = new Mean();
     private final Mean loadedWaits = new Mean();
 
     /** Only the first loop uses it. */
@@ -69,6 +70,7 @@ final class CpuProbe {
         loop.schedule(delayMs, () -> {
             long lateMs = asleep.elapsedMs() - delayMs;
             long unexplainedMs = Math.max(0, lateMs - asleep.workedUs() / 1000);
+            busy.add(asleep.workedUs() / Math.max(1, asleep.elapsedMs()));
             if (loop == loops.getFirst()) {
                 firstLoopLagMs = Math.max(lateMs, firstLoopLagMs - firstLoopLagMs / LAG_DECAY - 1);
             }
@@ -119,7 +121,12 @@ final class CpuProbe {
         return waits.take();
     }
 
-    /** The same in the last load test. */
+    /** The share of the time since the last call that the reactors worked. */
+    long takeBusyPerMille() {
+        return busy.take();
+    }
+
+    /** The mean wait in the last load test. */
     long takeLoadedWaitMs() {
         return loadedWaits.take();
     }

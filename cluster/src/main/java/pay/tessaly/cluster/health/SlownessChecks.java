@@ -60,7 +60,13 @@ public final class SlownessChecks {
     }
 
     public Delays delays() {
-        return new Delays(disk.delayMs(), cpu.delayMs(), cpu.loadedDelayMs(), network.delayMs(), cpuProbe.lagMs());
+        return new Delays(
+                disk.delayMs(),
+                cpu.delayMs(),
+                cpu.loadedDelayMs(),
+                network.delayMs(),
+                cpuProbe.lagMs(),
+                cpu.busyPerMille());
     }
 
     /** @param peers those of a fair sample that have lately answered */
