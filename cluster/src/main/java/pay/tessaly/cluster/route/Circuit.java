@@ -102,7 +102,13 @@ final class Circuit {
 
     /** Makes this call the probe, and returns the replica to send it to. */
     int probeWith(Call call) {
-        replicaId = view.isWitnessed(shard) ? view.target(shard) : unanswered == null ? replicaId : after(replicaId);
+        // Another reactor may take the leader from the view at any moment, so it is read once.
+        int target = view.target(shard);
+        if (view.isWitnessed(shard) && target != Shard.NO_REPLICA_ID) {
+            replicaId = target;
+        } else if (unanswered != null) {
+            replicaId = after(replicaId);
+        }
         unanswered = call;
         redirected = false;
         nextProbeMs = loop.nowMs() + Math.max(PROBE_TIMEOUT_MS, pauseMs());

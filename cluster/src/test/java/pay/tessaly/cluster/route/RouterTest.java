@@ -93,6 +93,17 @@ class RouterTest {
         assertThat(sent.stream().map(Sent::callId).distinct()).hasSize(100);
     }
 
+    @Test
+    void aProbeHasATargetEvenIfAnotherReactorHasJustLostTheLeader() {
+        Circuit circuit = new Circuit(0, loop, view);
+        view.witness(0, 1);
+        circuit.openOnRedirect();
+        view.witness(0, Shard.NO_REPLICA_ID);
+
+        Call call = new Call(1, Message.Type.WRITE, circuit, new byte[0], 0, 1000, answers::add);
+        assertThat(circuit.probeWith(call)).isEqualTo(1);
+    }
+
     private void answer(Answer answer) {
         Encoder message = new Encoder().number(sent.getLast().callId);
         answer.write(message);
