@@ -45,3 +45,13 @@ about 4 s with a slow CPU. The CPU's check has since been given 1.5 s more, for 
 | 45-65 | 100% | 118 ms | 268 ms |
 
 With `--slow-cpu 20` the node gave up its leaders too, but other work had swamped the machine before the fault, so that run's figures say nothing.
+
+## A cascade on busy machines
+
+On 24 real machines at 100,000 checkouts a second, over 15 nodes failed `slow_cpu` one after another, and 82% was
+accepted. No node was slow. A saturated node's reactors wait for a CPU too, behind its own other threads and the
+kernel's, and each node's leaders then saturated the next. The simulation couldn't show it, since it charges overload to the reactor alone.
+
+Now a node also reports how much of its CPUs it gets. One that gets at least a quarter, and two thirds of what its peers
+do, is overloaded and keeps its leaders (7e515db). On the same machines no node then gave up any, and all was accepted.
+`CpuCheckTest` holds the rule; no simulation does.
