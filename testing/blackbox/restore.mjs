@@ -121,8 +121,9 @@ export async function restore(stage) {
   await step("`tpay recover` books the rest, resumes and finishes", async () => {
     await rig.tpay("recover");
     const failing = (await rig.api("GET", "/v1/restore")).unsent.filter(() => dice.chance(50));
-    if (failing.length > 0)
-      await rig.tpay("recover", "--fail", ...failing.map((/** @type {{id: string}} */ { id }) => id));
+    const ended = failing.map((/** @type {{id: string}} */ { id }) => id);
+    if (ended.length > 0) await rig.tpay("recover", "--fail", ...ended);
+    script.ended = ended;
     const from = now();
     await rig.tpay("recover", "--resume", "--send-unsent");
     script.resumed = { from, to: now() + 1000 };

@@ -140,6 +140,8 @@ export type Script = {
   lost?: { from: number; to: number };
   /** From the start of `recover --resume` until every node knows of it. */
   resumed?: { from: number; to: number };
+  /** The refunds and payouts that `recover --fail` ended, as owner/id. */
+  ended?: string[];
   /** Captures and refunds that failed late, as they were before. */
   failed: Operation[];
 };

@@ -49,6 +49,16 @@ function checkoutIsTrue(facts, path, { status, currency, legs = [], capture }) {
   return noHold && captures.every(isReturned);
 }
 
+/**
+ * What an operator ended must read `declined`. Anything else may only if the gateway declined it.
+ * @param {Facts} facts @param {string} path @param {Answer} final
+ */
+function isDeclineTrue(facts, path, { reason }) {
+  const [owner, , id] = path.split("/").slice(3);
+  if (facts.evidence.ended?.includes(`${owner}/${id}`)) return reason === "declined";
+  return reason !== "declined" || facts.operationsOf(path).some(({ status }) => status === "declined");
+}
+
 /** @type {Pledge[]} */
 export const GATEWAY_PROMISES = [
   {
@@ -77,7 +87,7 @@ export const GATEWAY_PROMISES = [
             ? checkoutIsTrue(facts, path, final)
             : sum(moves, ({ amount }) => amount) === (final.status === "failed" ? 0 : final.amount) &&
               moves.every(({ currency }) => type === "refund" || currency === final.currency) &&
-              (final.reason !== "declined" || facts.operationsOf(path).some(({ status }) => status === "declined"));
+              isDeclineTrue(facts, path, final);
         expect(isTrue, path, final, facts.operationsOf(path));
       }
     },
