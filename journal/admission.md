@@ -72,6 +72,10 @@ rule damps that: after a slow write, a lane's intake may be only a quarter above
 The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own
 request.
 
+**Room from delay lost some of that.** At 25,000 on 18 cores, the spike's submit p99 is now [over its limit in two runs of
+three](../docs/performance.md#overload-faults-and-a-quiet-day), though the run at 500 passes. The cause is not confirmed. The suspect is the baseline, which may rise
+under overload and counts twice in the room, up to 500 ms in all. The fixed 250 a lane had no such term.
+
 ## A stall is not overload
 
 With those rules, a stall of 200 ms at peak turned checkouts away, to come back a second later, where they would have waited. Once

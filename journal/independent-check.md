@@ -212,6 +212,7 @@ unpushed commits on top of the one named.
 | 32 | 97ff31c, upgraded from 0.2.2, 30 ms apart | 1515 | `callbacks` | 65 to 105 | Failed: 11.6% of the shoppers were left out. Nothing else broken in 16,262 payments |
 | 33 | 4ab505f, likewise | 1515 | `upgrade` | about 80 | Finding 13. Nothing else broken in 14,081 payments, so 10 is cured |
 | 34 | a0e83ef, likewise | 1515 | `upgrade` | 30 to 65 | None broken in 11,797 payments |
+| 35 | d078c0f, likewise | 1507 | all, 2 at once on each of six 8-core machines | not noted | 1 false alarm in 110,752 payments: the check had itself ended a payout with `recover --fail`, and then looked for the gateway's decline. It now requires `declined` of just those |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within

@@ -33,9 +33,9 @@ repeats it in its answer. A held read is confirmed once, as it arrives, and the 
 10 ms or more, and the latest under twice that. They then leave at a tenth of the round trip. Otherwise there is one in
 flight, as before. The thresholds weren't tuned.
 
-**On real processes,** at 300 checkouts a second with 30 ms between nodes, a submit or read took about 42 ms at the
-leader's node and 80 ms through another, and 109 ms at p99. A checkout added 289 ms at p99. That was one run, on 32 cores
-under a load average of 80 to 100, where the relays that made the delay were themselves 13 ms late at p99. It shows no more than a clean audit.
+**On real processes,** at 300 checkouts a second with 30 ms between nodes, d078c0f added 201 ms at p99, and a submit or read
+took 88. The aims were 200 and 80. That was one run, with its tools on the same 8 cores, where the clients were themselves
+12 ms late at p99. An earlier run, on 32 cores under a load average of 80 to 100, gave 289 and 109. Both audits were clean.
 
 ## The leader's own disk
 

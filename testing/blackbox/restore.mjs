@@ -28,6 +28,16 @@ async function expectPayoutRefused({ traffic }, id) {
   if (!isRefusal(await traffic.call("put", path, body))) throw new Error("a payout wasn't refused");
 }
 
+/** @param {Stage} stage @param {string} path @param {number} deadline */
+async function holdEndsBy({ rig }, path, deadline) {
+  let checkout = await rig.api("GET", path);
+  while (!isFinal(checkout) && now() < deadline) {
+    await sleep(500);
+    checkout = await rig.api("GET", path);
+  }
+  return checkout.capture === "manual" && isFinal(checkout) && Date.parse(checkout.finished_at) <= deadline;
+}
+
 /** @param {Stage} stage */
 export async function restore(stage) {
   const { rig, dice, step, script, traffic, deliveries } = stage;
@@ -104,16 +114,16 @@ export async function restore(stage) {
         traffic.calls.filter(({ sent }) => sent > start),
         ({ path }) => path,
       );
-      /** @param {string} path */
-      const isInTime = (path) => {
+      const late = [];
+      for (const { type, path } of again) {
         const calls = callsOn(path);
+        if (type !== "checkout" || calls.some((call) => isOk(call) && isFinal(call.answer) && call.done < deadline))
+          continue;
         const heldUp = calls.some(({ verb, status }) => verb === "cancel" && status === 503);
-        const cancelled = calls.some((call) => call.verb === "cancel" && isOk(call));
-        return (
-          (heldUp && cancelled) || calls.some((call) => isOk(call) && isFinal(call.answer) && call.done < deadline)
-        );
-      };
-      const late = again.filter(({ type, path }) => type === "checkout" && !isInTime(path)).map(({ path }) => path);
+        const cancel = calls.find((call) => call.verb === "cancel" && isOk(call));
+        const isExcused = heldUp && cancel && cancel.done <= start + HOLD_LOOK_UP_MS;
+        if (!isExcused || !(await holdEndsBy(stage, path, cancel.done + SETTLE_MS))) late.push(path);
+      }
       if (late.length > 0)
         throw new Error(`${late.length} checkouts weren't final: ${JSON.stringify(late.slice(0, 3))}`);
     },
