@@ -319,7 +319,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (pauses++ > 0) {
             dispatcher.gatherer().release(this);
         }
-        long pauseMs = PollSchedule.pauseMs(kind, ageMs(call()));
+        long pauseMs = PollSchedule.pauseMs(kind, ageMs(call()), pendingAnswers);
         startAfter(pauseMs + dispatcher.loop().random().nextLong(pauseMs / 8));
     }
 

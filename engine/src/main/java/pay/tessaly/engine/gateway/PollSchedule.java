@@ -22,8 +22,16 @@ final class PollSchedule {
 
     private PollSchedule() {}
 
-    /** A bank may take days. After 50 minutes, a payout is asked about in a hundredth of its age. */
-    static long pauseMs(Kind kind, long ageMs) {
+    /**
+     * A bank may take days. After 50 minutes, a payout is asked about in a hundredth of its age. A capture's age may include
+     * the wait for its authorization, so its pauses start from the shortest however old it is.
+     *
+     * @param pendingAnswers how often the gateway has said that the operation is pending, at least 1
+     */
+    static long pauseMs(Kind kind, long ageMs, int pendingAnswers) {
+        if (kind == Kind.CAPTURE) {
+            return Math.clamp(ageMs / 2, MIN_PAUSE_MS, Math.min(MAX_PAUSE_MS, MIN_PAUSE_MS * pendingAnswers));
+        }
         long mostMs = kind == Kind.PAYOUT
                 ? Math.clamp(ageMs / 100, MAX_FRESH_PAYOUT_PAUSE_MS, MAX_PAYOUT_PAUSE_MS)
                 : MAX_PAUSE_MS;
