@@ -91,3 +91,13 @@ One run each, on a machine that was far too busy for timings to mean anything.
 | --- | --- |
 | `scripts/simulate.sh capture-flood --seeds 1`: 120,000 holds captured by 500 clients at 100 calls a second, beside 10 checkouts a second | All completed, every checkout accepted, 1.6% of calls refused |
 | Three default nodes and `./tpay gateway` at 100 calls a second. 740,000 holds, each asked to capture once, within 97 s | 9,659 accepted and all completed 15 s later. The rest got 429, and all nodes stayed ready |
+
+## Two ways to miss the minute
+
+The simulation found both, as checkouts that weren't final 60 s after a heal.
+
+- **A capture's age.** Since captures go out early, their keys date from the checkout's start. Polls went by that age, so after a
+  slow authorization a pending capture waited 15 s for its first poll (`bad-packets`). Its pauses now start at 2 s.
+  The first guess was that a probe had waited too long. Shortening it after a quick answer changed nothing.
+- **A wait of up to 30 s.** A void was lost just before the heal and waited 25 s. Its next copy spoiled its key, which takes 35 s
+  to prove (`busy`). The longest wait is now 20 s, so a slower gateway is served only through look-ups.

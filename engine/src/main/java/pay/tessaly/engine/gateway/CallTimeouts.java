@@ -11,7 +11,10 @@ import pay.tessaly.money.saga.OperationRef;
  */
 public final class CallTimeouts {
     private static final long MIN_MS = 5000;
-    private static final long MAX_MS = 30_000;
+
+    /** A call that is lost as an outage ends may need 35 s more to prove its key dead, and must still end within the minute. */
+    private static final long MAX_MS = 20_000;
+
     private static final int TIMEOUTS_BEFORE_PROBE = 3;
 
     private static final class Timer {
