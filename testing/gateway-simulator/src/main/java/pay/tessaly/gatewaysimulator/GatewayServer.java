@@ -3,6 +3,7 @@ package pay.tessaly.gatewaysimulator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -57,9 +58,15 @@ public final class GatewayServer implements AutoCloseable {
             stopLoops();
             throw e;
         }
+        gateway.showChallengesAt((tls == null ? "http://" : "https://") + authority(address, server.port()));
         if (state != null) {
             state.forget();
         }
+    }
+
+    private static String authority(InetSocketAddress bound, int port) {
+        return NetUtil.toSocketAddressString(
+                bound.getAddress().isAnyLocalAddress() ? "localhost" : bound.getHostString(), port);
     }
 
     public int port() {

@@ -99,7 +99,7 @@ final class Gateways implements AutoCloseable {
                 operation.id(),
                 operation.type(),
                 switch (operation.status()) {
-                    case PENDING -> Outcome.PENDING;
+                    case PENDING, REQUIRES_ACTION -> Outcome.PENDING;
                     case SUCCEEDED -> Outcome.SUCCEEDED;
                     case DECLINED -> operation.issuerDeclined() ? Outcome.DECLINED_BY_ISSUER : Outcome.DECLINED_BY_RULE;
                 },

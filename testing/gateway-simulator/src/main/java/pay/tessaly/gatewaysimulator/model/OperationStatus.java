@@ -6,7 +6,9 @@ import java.util.Locale;
 public enum OperationStatus {
     PENDING,
     SUCCEEDED,
-    DECLINED;
+    DECLINED,
+    /** An authorization that waits for its shopper to pass a challenge. */
+    REQUIRES_ACTION;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

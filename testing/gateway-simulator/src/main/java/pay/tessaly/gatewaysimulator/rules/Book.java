@@ -27,6 +27,11 @@ final class Book {
     final OperationIds ids;
     final SettlementFeed feed;
 
+    /** Where shoppers reach the gateway. */
+    volatile String address = "http://gateway.invalid";
+
+    volatile boolean voidSparesChallenge;
+
     private final Object[] familyLocks;
     private final TextIndex byReference;
     private final TextIndex faultedReferences;
@@ -59,8 +64,7 @@ final class Book {
         Operation parent = draft.parent();
         Operation operation;
         if (parent == null) {
-            boolean declines = issuerDeclines || Magic.of(draft.order().paymentMethod()) == Magic.DECLINE;
-            operation = append(draft, declines ? Decline.ISSUER_DECLINED : Decline.NONE, pending);
+            operation = appendRoot(draft, issuerDeclines, pending);
         } else {
             synchronized (lock(parent)) {
                 operation = append(draft, decline(draft.order(), parent, issuerDeclines), pending);
@@ -78,6 +82,29 @@ final class Book {
             return operation.handle();
         });
         return operation;
+    }
+
+    private Operation appendRoot(Draft draft, boolean issuerDeclines, boolean pending) {
+        Magic magic = Magic.of(draft.order().paymentMethod());
+        if (issuerDeclines || magic == Magic.DECLINE) {
+            return append(draft, Decline.ISSUER_DECLINED, pending);
+        } else if (magic != Magic.CHALLENGE) {
+            return append(draft, Decline.NONE, pending);
+        }
+        return draft.order().labels().destination().isEmpty()
+                ? append(draft, Decline.AUTHENTICATION_REQUIRED, false)
+                : log.append(draft, Decline.NONE, OperationStatus.REQUIRES_ACTION);
+    }
+
+    /** Returns false, and changes nothing, unless the authorization waits for its shopper. */
+    boolean endChallenge(Operation authorization, Decline decline, long nowUs) {
+        synchronized (lock(authorization)) {
+            boolean waits = authorization.status() == OperationStatus.REQUIRES_ACTION;
+            if (waits) {
+                authorization.endChallenge(decline, nowUs);
+            }
+            return waits;
+        }
     }
 
     private static Decline decline(Order order, Operation parent, boolean issuerDeclines) {
@@ -123,7 +150,11 @@ final class Book {
 
     private void takeEffect(Operation decided) {
         if (decided.type() == OperationType.VOID) {
-            log.get(decided.parent()).mark(Mark.VOIDED);
+            Operation authorization = log.get(decided.parent());
+            authorization.mark(Mark.VOIDED);
+            if (!voidSparesChallenge) {
+                endChallenge(authorization, Decline.AUTHORIZATION_VOIDED, decided.decidedUs());
+            }
         } else if (decided.type() != OperationType.AUTHORIZATION && decided.decline() == Decline.NONE) {
             feed.add(decided);
         }
@@ -199,7 +230,9 @@ final class Book {
                     operation.currency(),
                     operation.parent() == 0 ? null : ids.id(operation.parent()),
                     family.metadata().get("checkout"),
-                    family.destination().isEmpty() ? leg.metadata().get("seller") : family.destination(),
+                    root(operation).type() == OperationType.PAYOUT
+                            ? family.destination()
+                            : leg.metadata().get("seller"),
                     family.metadata().get("payout"),
                     labels.metadata().get("refund"),
                     operation.createdUs(),

@@ -13,7 +13,10 @@ enum Decline {
     CAPTURE_NOT_SUCCEEDED,
     EXCEEDS_CAPTURE,
     /** It had succeeded, and failed later. */
-    ACCOUNT_CLOSED;
+    ACCOUNT_CLOSED,
+    /** The card needs a challenge, and the request gave no address to return to. */
+    AUTHENTICATION_REQUIRED,
+    AUTHENTICATION_FAILED;
 
     OperationStatus outcome() {
         return this == NONE ? OperationStatus.SUCCEEDED : OperationStatus.DECLINED;

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /**
  * The caller's strings on an operation.
  *
- * @param destination empty unless it is a payout
+ * @param destination a payout's seller, or where an authorization's shopper returns after a challenge, or else empty
  */
 record Labels(String reference, String destination, SortedMap<String, String> metadata) {
     /** These are stored as their position, which saves a tenth of an operation's memory. */

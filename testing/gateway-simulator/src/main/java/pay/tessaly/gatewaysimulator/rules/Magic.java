@@ -13,7 +13,9 @@ enum Magic {
     /** The authorization takes effect, and answers 500. */
     ERROR,
     /** Captures stay pending for {@link #SLOW_CAPTURE_US}. */
-    SLOW_CAPTURE;
+    SLOW_CAPTURE,
+    /** The authorization needs its shopper to pass a 3-D Secure challenge. */
+    CHALLENGE;
 
     static final long SLOW_CAPTURE_US = 30_000_000;
 
@@ -26,6 +28,7 @@ enum Magic {
             case "tok_timeout" -> TIMEOUT;
             case "tok_error" -> ERROR;
             case "tok_slow_capture" -> SLOW_CAPTURE;
+            case "tok_3ds" -> CHALLENGE;
             default -> NONE;
         };
     }

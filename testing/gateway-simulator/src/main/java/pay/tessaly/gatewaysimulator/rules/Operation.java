@@ -135,12 +135,18 @@ record Operation(int handle, ByteBuffer chunk, int at) {
     }
 
     long decidedUs() {
-        return status() == OperationStatus.PENDING ? 0 : createdUs() + chunk.getInt(at + DECIDED_AFTER);
+        boolean undecided = status() == OperationStatus.PENDING || status() == OperationStatus.REQUIRES_ACTION;
+        return undecided ? 0 : createdUs() + chunk.getInt(at + DECIDED_AFTER);
     }
 
     void decide(long nowUs) {
         chunk.put(at + STATUS, (byte) decline().outcome().ordinal()).putInt(at + DECIDED_AFTER, ageUs(nowUs));
         workUntil(nowUs);
+    }
+
+    void endChallenge(Decline decline, long nowUs) {
+        chunk.put(at + DECLINE, (byte) decline.ordinal());
+        decide(nowUs);
     }
 
     void failLate() {

@@ -13,18 +13,27 @@ import tools.jackson.core.JsonGenerator;
 
 /** Writes operations as the protocol shows them. */
 record OperationJson(Book book) {
-    /** The answer to a write: 202 while it is pending. */
+    /** The answer to a write: 202 until it is decided. */
     Response answer(Operation operation) {
         OperationStatus status = book.status(operation);
         byte[] body = object(json -> fields(json, operation, status));
-        return new Response(status == OperationStatus.PENDING ? 202 : 200, Headers.JSON, body);
+        return new Response(
+                status == OperationStatus.PENDING || status == OperationStatus.REQUIRES_ACTION ? 202 : 200,
+                Headers.JSON,
+                body);
     }
 
-    Response read(Operation operation) {
+    /** @param listedUpToUs captures that were made later are left out */
+    Response read(Operation operation, long listedUpToUs) {
         return new Response(200, Headers.JSON, object(json -> {
             fields(json, operation, book.status(operation));
             if (operation.type() == OperationType.AUTHORIZATION) {
-                array(json, "captures", book.captures(operation));
+                array(
+                        json,
+                        "captures",
+                        book.captures(operation).stream()
+                                .filter(capture -> capture.createdUs() <= listedUpToUs)
+                                .toList());
             }
         }));
     }
@@ -64,6 +73,9 @@ record OperationJson(Book book) {
         }
         if (status == OperationStatus.DECLINED) {
             json.writeStringProperty("decline_code", operation.decline().name().toLowerCase(Locale.ROOT));
+        }
+        if (status == OperationStatus.REQUIRES_ACTION) {
+            json.writeStringProperty("action_url", book.address + Challenges.PREFIX + book.ids.id(operation.handle()));
         }
         json.writeObjectPropertyStart("metadata");
         labels.metadata().forEach(json::writeStringProperty);

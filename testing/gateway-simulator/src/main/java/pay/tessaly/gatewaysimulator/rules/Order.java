@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 record Order(OperationType type, long amount, String currency, String parentId, String paymentMethod, Labels labels) {
     private static final int REFERENCE_CHARS_MAX = 200;
     private static final int TEXT_CHARS_MAX = 500;
+    private static final int URL_CHARS_MAX = 2048;
     private static final int METADATA_MAX = 10;
 
     static Order parse(OperationType type, byte[] json) {
@@ -22,7 +23,7 @@ record Order(OperationType type, long amount, String currency, String parentId, 
             throw Refusal.badRequest("the body is not JSON");
         }
         String reference = text(body.path("reference"), "reference", REFERENCE_CHARS_MAX);
-        String destination = type == OperationType.PAYOUT ? text(body, "destination") : "";
+        String destination = type == OperationType.PAYOUT ? text(body, "destination") : returnUrl(body);
         var labels = new Labels(reference, destination, metadata(body.path("metadata")));
         return switch (type) {
             case AUTHORIZATION ->
@@ -35,6 +36,17 @@ record Order(OperationType type, long amount, String currency, String parentId, 
             case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, BANK_TRANSFER, RESERVE_HOLD ->
                 throw new IllegalArgumentException("No caller orders a " + type);
         };
+    }
+
+    private static String returnUrl(JsonNode body) {
+        if (!body.has("return_url")) {
+            return "";
+        }
+        String url = text(body.path("return_url"), "return_url", URL_CHARS_MAX);
+        if (!url.matches("[!-~]+")) {
+            throw Refusal.badRequest("return_url must be printable ASCII");
+        }
+        return url;
     }
 
     private static Labels with(Labels labels, String requiredKey) {

@@ -119,7 +119,7 @@ final class PaymentApi implements Handler {
             if (operation == null) {
                 throw Refusal.notFound("there is no such operation");
             }
-            return new Work.Answer(operation.labels().reference(), () -> json.read(operation));
+            return new Work.Answer(operation.labels().reference(), () -> json.read(operation, listedUpToUs()));
         } else if (kind == CallKind.SEARCH) {
             String reference = Query.of(request).text("reference");
             return new Work.Answer(
@@ -135,6 +135,11 @@ final class PaymentApi implements Handler {
             return new Work.Answer("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
         }
         throw Refusal.notFound("there is no such call");
+    }
+
+    private long listedUpToUs() {
+        long lagMs = worker.gateway().breaches().captureLagMs();
+        return lagMs == 0 ? Long.MAX_VALUE : worker.nowUs() - lagMs * 1000;
     }
 
     private void drop(CallKind kind, Request request) {

@@ -63,10 +63,13 @@ public final class SimulatedGateway {
         var callbacks = new Callbacks(worker, webhookSecret);
         var payments = new PaymentApi(worker, callbacks);
         var control = new ControlApi(worker, callbacks);
+        var challenges = new Challenges(worker, callbacks);
         return (request, respond) -> {
             worker.dice().follow(conditions.seed());
             if (request.target().startsWith("/sim/")) {
                 respond.accept(control.answer(request));
+            } else if (request.target().startsWith(Challenges.PREFIX)) {
+                respond.accept(challenges.answer(request));
             } else if (request.target().equals("/healthz")) {
                 respond.accept(HEALTHY);
             } else {
@@ -86,6 +89,12 @@ public final class SimulatedGateway {
 
     public void breach(Breaches from) {
         breaches = from;
+        book.voidSparesChallenge = from.voidSparesChallenge();
+    }
+
+    /** The base URL under which it shows challenges to shoppers. */
+    public void showChallengesAt(String address) {
+        book.address = address;
     }
 
     Breaches breaches() {

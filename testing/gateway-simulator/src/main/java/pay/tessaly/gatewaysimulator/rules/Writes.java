@@ -73,6 +73,10 @@ final class Writes {
     private int create(Draft draft, Weather weather) {
         created = true;
         if (!draft.real()) {
+            Long completesMs = worker.gateway().breaches().errorCompletesMs();
+            if (completesMs != null) {
+                worker.surroundings().schedule(completesMs * 1000, () -> complete(draft));
+            }
             return book.log
                     .append(draft, Decline.NONE, OperationStatus.DECLINED)
                     .handle();
@@ -82,6 +86,11 @@ final class Writes {
                 && (worker.dice().chance(weather.async()) || (draft.parent() != null && isSlow(type, draft.parent())));
         return book.create(draft, worker.dice().issuerDeclines(type, weather), pending)
                 .handle();
+    }
+
+    private void complete(Draft failed) {
+        var draft = new Draft(failed.order(), failed.labels(), failed.parent(), true, worker.nowUs());
+        book.endFirstCall(book.create(draft, false, false), false, worker.nowUs());
     }
 
     private Work firstCall(Operation operation, String reference, Weather weather, Fault fault, long latencyUs) {
@@ -94,6 +103,7 @@ final class Writes {
         if (operation.isReal()
                 && !pending
                 && magic != Magic.TIMEOUT
+                && (magic != Magic.CHALLENGE || book.status(operation) != OperationStatus.REQUIRES_ACTION)
                 && (failed || fault != Fault.NONE || worker.dice().chance(weather.echoCallback()))) {
             // Half of these overtake the answer.
             worker.surroundings()
