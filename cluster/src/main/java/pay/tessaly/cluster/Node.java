@@ -29,6 +29,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.cluster.replica.ForcedStart;
 import pay.tessaly.cluster.replica.Inspection;
@@ -79,7 +80,7 @@ public final class Node {
     private Consumer<Message> messageObserver = _ -> {};
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
-    public Node(NodeConfig config, Host host, StateMachine.Factory stateMachines) {
+    public Node(NodeConfig config, Host host, List<SplitPlanner.Kind> splittable, StateMachine.Factory stateMachines) {
         self = config.self();
         network = host.network();
         clock = new ClusterClock(host.loops().getFirst(), view.health());
@@ -108,7 +109,9 @@ public final class Node {
         lineage = new LineageCheck(first, unchecked, view, self, config.seeds(), storage);
         StateMachine.Factory all = (reactor, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(
-                        reactor, placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
+                        reactor,
+                        splittable,
+                        placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
                 : new VersionedStateMachine(
                         stateMachines.create(reactor, shard, archive),
                         () -> view.placement().featureLevel());

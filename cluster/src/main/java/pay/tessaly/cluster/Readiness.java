@@ -72,7 +72,7 @@ final class Readiness {
                 .anyMatch(shard ->
                         shard.id() != Shard.DIRECTORY_ID && view.liveLeader(shard.id()) != Shard.NO_REPLICA_ID);
         electionsEndMs = anyLed ? Math.min(electionsEndMs, loop.nowMs() + ELECTIONS_MS) : Long.MAX_VALUE;
-        for (Shard shard : placement.shards()) {
+        for (Shard shard : placement.workingShards()) {
             ReplicaStatus status = view.replicas().get(shard.id());
             ReplicaStatus.State state = status == null ? ReplicaStatus.State.LOADING : status.state();
             boolean isBehind =

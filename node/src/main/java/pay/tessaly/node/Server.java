@@ -78,6 +78,7 @@ public final class Server {
         node = new Node(
                 config.node(),
                 host,
+                List.of(),
                 (reactor, shard, archive) -> StateMachines.create(
                         new ShardContext(reactor, shard, archive, schedulerOf(reactor)),
                         verifying,

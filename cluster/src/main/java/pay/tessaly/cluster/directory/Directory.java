@@ -12,6 +12,7 @@ import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -25,9 +26,11 @@ public final class Directory implements StateMachine {
     private final LinkedHashSet<Long> recentChanges = new LinkedHashSet<>();
     private final Reactor reactor;
     private final Consumer<Placement> onChange;
+    private final List<SplitPlanner.Kind> splittable;
     private @Nullable Placement committed;
 
-    public Directory(Reactor reactor, Consumer<Placement> onChange) {
+    public Directory(Reactor reactor, List<SplitPlanner.Kind> splittable, Consumer<Placement> onChange) {
+        this.splittable = splittable;
         this.reactor = reactor;
         this.onChange = onChange;
     }
@@ -123,6 +126,6 @@ public final class Directory implements StateMachine {
 
     @Override
     public LeaderRole lead(Leader leader) {
-        return new Supervisor(reactor.loop(), this, leader);
+        return new Supervisor(reactor.loop(), this, leader, splittable);
     }
 }

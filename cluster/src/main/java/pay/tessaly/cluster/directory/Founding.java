@@ -5,17 +5,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.cluster.plan.Layout;
 
 /** What {@code init} asks for: how many nodes to wait for, and how many shards of each kind, or 0 to let it choose. */
 public record Founding(int nodes, List<Kind> kinds) implements Encodable {
-    private static final int MIN_SHARDS = 12;
 
     /** @param maxChosen the most shards of this kind that are made unless asked for */
     public record Kind(String name, int shards, int maxChosen) {}
@@ -39,16 +40,17 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
     }
 
     public Placement place(long clusterId, Collection<Member> members) {
+        Map<String, String> settings = new TreeMap<>();
         Layout layout = new Layout(members);
         layout.add(Shard.DIRECTORY_KIND, 1);
         for (Kind kind : kinds) {
-            List<Member> hosts = hosts(members, kind.name);
-            int reactors = hosts.stream().mapToInt(Member::cores).sum();
-            // A whole number of leaders for each reactor, or the reactors with one more would set the pace.
-            int suited = Math.max(Math.max(reactors, 2 * hosts.size()), MIN_SHARDS) / reactors * reactors;
+            int suited = Layout.suitedCount(hosts(members, kind.name));
+            if (kind.shards > 0) {
+                settings.put(Splits.countSetting(kind.name), Integer.toString(kind.shards));
+            }
             layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen));
         }
-        return new Placement(clusterId, 1, false, members, layout.shards(), Map.of());
+        return new Placement(clusterId, 1, false, members, layout.shards(), settings);
     }
 
     private static List<Member> hosts(Collection<Member> members, String kind) {

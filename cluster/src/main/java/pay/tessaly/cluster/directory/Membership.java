@@ -1,7 +1,9 @@
 package pay.tessaly.cluster.directory;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -239,14 +241,9 @@ public final class Membership {
             case Gossip.Found(Founding founding) -> {
                 Placement first = lobby.onFound(from, founding);
                 if (first != null) {
-                    offer(new Placement(
-                                    first.clusterId(),
-                                    first.version(),
-                                    first.isFounded(),
-                                    first.members(),
-                                    first.shards(),
-                                    clusterSettings.settings())
-                            .at(ClusterLevel.at(newestLevel)));
+                    Map<String, String> settings = new TreeMap<>(first.settings());
+                    settings.putAll(clusterSettings.settings());
+                    offer(first.with(first.shards(), settings).at(ClusterLevel.at(newestLevel)));
                 }
             }
         }

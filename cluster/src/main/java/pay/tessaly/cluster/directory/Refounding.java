@@ -9,6 +9,7 @@ import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /**
@@ -36,15 +37,20 @@ public final class Refounding {
         Map<String, String> settings = new TreeMap<>(old.settings());
         settings.putAll(addedSettings);
         settings.put(Placement.NAME_SETTING, old.clusterName());
+        old.splits().all().stream()
+                .filter(split -> split.stage() == Split.Stage.NEW)
+                .forEach(split -> settings.remove(split.setting()));
+        Placement laidOut = founding.place(clusterId, members);
+        List<Shard> shards = old.workingShards().stream()
+                .map(shard -> {
+                    Shard place = laidOut.shards(shard.kind()).get(shard.index());
+                    return new Shard(
+                            shard.id(), shard.kind(), shard.index(), place.assignments(), place.preferred(), null);
+                })
+                .toList();
         // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
-        placement = new Placement(
-                        clusterId,
-                        1,
-                        true,
-                        members,
-                        founding.place(clusterId, members).shards(),
-                        settings)
-                .at(ClusterLevel.at(FeatureLevel.LATEST));
+        placement =
+                new Placement(clusterId, 1, true, members, shards, settings).at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
     public Placement placement() {

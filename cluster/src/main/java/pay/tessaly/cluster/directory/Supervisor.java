@@ -18,6 +18,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.plan.Planner;
+import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -30,12 +31,14 @@ final class Supervisor implements LeaderRole {
     private final Directory directory;
     private final Leader leader;
     private final Roster roster;
+    private final List<SplitPlanner.Kind> splittable;
     private final LeaderNews leaders = new LeaderNews();
     private long plannedVersion = -1;
     private long proposedVersion;
     private long nextRoundMs;
 
-    Supervisor(Loop loop, Directory directory, Leader leader) {
+    Supervisor(Loop loop, Directory directory, Leader leader, List<SplitPlanner.Kind> splittable) {
+        this.splittable = splittable;
         this.loop = loop;
         this.directory = directory;
         this.leader = leader;
@@ -107,8 +110,10 @@ final class Supervisor implements LeaderRole {
             leaders.publish(leading);
         }
         if (proposedVersion <= now.version()) {
-            List<Shard> shards = now.isFounded() && hasHeardAll() ? Planner.plan(now, roster) : now.shards();
+            boolean mayPlan = now.isFounded() && hasHeardAll();
+            List<Shard> shards = mayPlan ? Planner.plan(now, roster) : now.shards();
             Placement next = now.next(now.isFounded() || allLed, members(now, shards), shards);
+            next = mayPlan ? SplitPlanner.plan(next, roster, splittable) : next;
             propose(now, next.at(nextLevel(next)));
         }
     }

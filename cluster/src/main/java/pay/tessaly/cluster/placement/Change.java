@@ -14,7 +14,7 @@ import pay.tessaly.base.Invariant;
  * What turns one version of the placement into a later one. Its size doesn't grow with the cluster.
  *
  * @param members those that are new or different
- * @param shards those that are different
+ * @param shards those that are new or different
  */
 public record Change(
         long fromVersion,
@@ -43,7 +43,7 @@ public record Change(
                         .filter(name -> to.member(name) == null)
                         .toList(),
                 to.shards().stream()
-                        .filter(shard -> !shard.equals(from.shard(shard.id())))
+                        .filter(shard -> shard.id() >= from.shards().size() || !shard.equals(from.shard(shard.id())))
                         .toList(),
                 settings);
     }
@@ -55,7 +55,13 @@ public record Change(
         members.forEach(member -> nextMembers.put(member.name(), member));
         forgotten.forEach(nextMembers::remove);
         List<Shard> nextShards = new ArrayList<>(from.shards());
-        shards.forEach(shard -> nextShards.set(shard.id(), shard));
+        for (Shard shard : shards) {
+            if (shard.id() < nextShards.size()) {
+                nextShards.set(shard.id(), shard);
+            } else {
+                nextShards.add(shard);
+            }
+        }
         Map<String, String> nextSettings = new TreeMap<>(from.settings());
         nextSettings.putAll(settings);
         nextSettings.values().removeIf(String::isEmpty);

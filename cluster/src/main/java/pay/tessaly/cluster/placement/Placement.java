@@ -33,6 +33,7 @@ public final class Placement implements Encodable {
     private final NavigableMap<String, String> settings;
     private final Map<String, List<Shard>> byKind;
     private final ClusterLevel level;
+    private final Splits splits;
 
     /**
      * @param founded whether every shard has had a leader. Before that no client is served, so an empty replica has lost nothing
@@ -55,7 +56,9 @@ public final class Placement implements Encodable {
                 .sorted(Comparator.comparing(Member::name))
                 .forEach(member -> this.members.put(member.name(), member));
         this.shards = List.copyOf(shards);
-        byKind = shards.stream().collect(Collectors.groupingBy(Shard::kind, TreeMap::new, Collectors.toList()));
+        splits = new Splits(shards, this.settings);
+        byKind =
+                workingShards().stream().collect(Collectors.groupingBy(Shard::kind, TreeMap::new, Collectors.toList()));
     }
 
     /** The next version, with these members and shards. */
@@ -68,6 +71,11 @@ public final class Placement implements Encodable {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.compute(name, (_, _) -> value.isEmpty() ? null : value);
         return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
+    }
+
+    /** The same version, with other shards and settings. */
+    public Placement with(List<Shard> otherShards, Map<String, String> otherSettings) {
+        return new Placement(clusterId, version, founded, members.values(), otherShards, otherSettings);
     }
 
     /** The same version, at another feature level. */
@@ -120,6 +128,16 @@ public final class Placement implements Encodable {
         return shards;
     }
 
+    /** All but the {@link Split.Stage#NEW} ones. */
+    public List<Shard> workingShards() {
+        return shards.subList(0, splits.workingCount());
+    }
+
+    public Splits splits() {
+        return splits;
+    }
+
+    /** The working shards of a kind, in the order of their indexes. */
     public List<Shard> shards(String kind) {
         return byKind.getOrDefault(kind, List.of());
     }
@@ -132,10 +150,20 @@ public final class Placement implements Encodable {
         return shards.get(id);
     }
 
-    /** The shard of this kind that owns an id. */
+    /** The shard of this kind that owns an id, or that knows which of its children has just taken it over. */
     public Shard owner(String kind, String id) {
-        List<Shard> candidates = shards(kind);
-        return candidates.get(HashRange.of(id, candidates.size()));
+        return descend(kind, id, Split.Stage.OWNING);
+    }
+
+    /** The child that is taking an id over, or else its {@link #owner}. */
+    public Shard nextOwner(String kind, String id) {
+        return descend(kind, id, Split.Stage.FILLING);
+    }
+
+    private Shard descend(String kind, String id, Split.Stage reached) {
+        List<Shard> roots = splits.roots(kind);
+        return shards.get(
+                splits.descend(roots.get(HashRange.of(id, roots.size())).id(), id, reached));
     }
 
     public String address(int shard, int replicaId) {

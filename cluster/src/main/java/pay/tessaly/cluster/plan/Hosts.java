@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Shard;
 
 /** The nodes that can take replicas of one kind, emptiest first. */
 final class Hosts {
@@ -25,6 +26,20 @@ final class Hosts {
         hosts.forEach(host -> byName.put(host.name(), host));
         emptiestFirst.addAll(hosts);
         zones = hosts.stream().map(Member::zone).distinct().count();
+    }
+
+    /** These nodes, with the replicas that they have. One that is moving counts at its destination. */
+    static Hosts of(List<Shard> shards, String kind, List<Member> able) {
+        Tally others = new Tally();
+        Tally own = new Tally();
+        for (Shard shard : shards) {
+            for (int replicaId = 0; replicaId < shard.assignments().size(); replicaId++) {
+                (shard.kind().equals(kind) ? own : others).add(shard.destination(replicaId), 1);
+            }
+        }
+        Hosts hosts = new Hosts(able, others);
+        able.forEach(node -> hosts.count(node.name(), own.of(node.name())));
+        return hosts;
     }
 
     void count(String node, int change) {

@@ -12,6 +12,8 @@ import pay.tessaly.cluster.placement.Shard;
 
 /** Lays out the shards of a new cluster, one kind after another. */
 public final class Layout {
+    private static final int MIN_SHARDS = 12;
+
     private final Map<String, Member> members = new TreeMap<>();
     private final List<Shard> shards = new ArrayList<>();
     private final Tally earlier = new Tally();
@@ -26,18 +28,30 @@ public final class Layout {
                 members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier);
         List<Shard> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            List<Member> chosen = new ArrayList<>();
-            while (chosen.size() < Shard.REPLICAS) {
-                chosen.add(requireNonNull(hosts.best(chosen, _ -> true)));
-                hosts.count(chosen.getLast().name(), 1);
-            }
-            List<Shard.ReplicaAssignment> assignments = chosen.stream()
-                    .map(host -> new Shard.ReplicaAssignment(host.name(), 1))
-                    .toList();
-            added.add(new Shard(shards.size() + index, kind, index, assignments, index % Shard.REPLICAS, null));
+            added.add(shard(shards.size() + index, kind, index, Shard.REPLICAS, hosts));
         }
         added.forEach(shard -> shard.assignments().forEach(assignment -> earlier.add(assignment.node(), 1)));
         shards.addAll(added);
+    }
+
+    /** How many shards of one kind keep these nodes busy. */
+    public static int suitedCount(List<Member> hosts) {
+        int reactors = hosts.stream().mapToInt(Member::cores).sum();
+        // A whole number of leaders for each reactor, or the reactors with one more would set the pace.
+        return Math.max(Math.max(reactors, 2 * hosts.size()), MIN_SHARDS) / reactors * reactors;
+    }
+
+    /** A new shard on the best of the hosts, which then count it. */
+    static Shard shard(int id, String kind, int index, int replicas, Hosts hosts) {
+        List<Member> chosen = new ArrayList<>();
+        while (chosen.size() < replicas) {
+            chosen.add(requireNonNull(hosts.best(chosen, _ -> true)));
+            hosts.count(chosen.getLast().name(), 1);
+        }
+        List<Shard.ReplicaAssignment> assignments = chosen.stream()
+                .map(host -> new Shard.ReplicaAssignment(host.name(), 1))
+                .toList();
+        return new Shard(id, kind, index, assignments, index % replicas, null);
     }
 
     public List<Shard> shards() {

@@ -53,7 +53,7 @@ record Moves(Health health) {
         return shard.peers(replicaId).allMatch(peer -> isCurrent(shard, peer));
     }
 
-    private boolean isCurrent(Shard shard, int replicaId) {
+    boolean isCurrent(Shard shard, int replicaId) {
         Shard.ReplicaAssignment assignment = shard.assignments().get(replicaId);
         ReplicaStatus status = health.replica(assignment.node(), shard.id());
         return status != null

@@ -96,20 +96,11 @@ public final class Planner {
                 member(shard.node(replicaId)), status == null ? Leaders.Place.UNKNOWN_REACTOR : status.reactor());
     }
 
-    /** A replica that is moving counts at its destination. */
     private Hosts hosts(String kind) {
-        Tally others = new Tally();
-        Tally own = new Tally();
-        for (Shard shard : shards) {
-            for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
-                (shard.kind().equals(kind) ? own : others).add(shard.destination(replicaId), 1);
-            }
-        }
-        List<Member> able =
-                placement.members().stream().filter(node -> mayTake(node, kind)).toList();
-        Hosts hosts = new Hosts(able, others);
-        able.forEach(node -> hosts.count(node.name(), own.of(node.name())));
-        return hosts;
+        return Hosts.of(
+                shards,
+                kind,
+                placement.members().stream().filter(node -> mayTake(node, kind)).toList());
     }
 
     private void consider(Shard shard, Reason reason) {
@@ -136,7 +127,9 @@ public final class Planner {
         if (reason == Reason.BALANCE && !(health.of(from.name()).isAlive() && hosts.mayImproveOn(from, peers))) {
             return false;
         }
-        boolean forced = isWrittenOff(from) && moves.arePeersWaitingFor(shard, replicaId);
+        // A new child holds nothing that could be lost with the node.
+        boolean expendable = reason == Reason.LOST && placement.splits().isNew(shard.id());
+        boolean forced = (expendable || isWrittenOff(from)) && moves.arePeersWaitingFor(shard, replicaId);
         if (!forced && !mayStartMove(shard, replicaId, reason)) {
             return false;
         }

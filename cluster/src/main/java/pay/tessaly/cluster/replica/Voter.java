@@ -12,6 +12,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
@@ -275,7 +276,8 @@ final class Voter implements Consensus.Owner {
         }
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
-        rule.onReport(from, report, reactor.view().placement().isFounded() && !acceptsLoss);
+        Placement placement = reactor.view().placement();
+        rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId) && !acceptsLoss);
         reportsWhileHalted = rule.isHalted() ? reportsWhileHalted + 1 : 0;
         if (reportsWhileHalted == REPORTS_TO_CONFIRM_HALT) {
             LOG.error("""

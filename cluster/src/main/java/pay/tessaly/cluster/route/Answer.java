@@ -25,6 +25,12 @@ public sealed interface Answer extends Encodable {
     /** Also changed nothing. The router tries elsewhere, so its callers never see this. */
     record NotLeader(int leaderReplicaId) implements Answer {}
 
+    /**
+     * Also changed nothing, and is also kept from the router's callers. The id has gone to a child, or if the shard names
+     * itself, is changing hands. Since V0_3.
+     */
+    record Moved(int shard) implements Answer {}
+
     static Answer ok(Encodable body) {
         return new Ok(body.toBytes());
     }
@@ -45,6 +51,7 @@ public sealed interface Answer extends Encodable {
                 out.number(1).flag(overloaded).text(detail);
             case Unknown() -> out.number(2);
             case NotLeader(int leaderReplicaId) -> out.number(3).number(leaderReplicaId + 1);
+            case Moved(int shard) -> out.number(4).number(shard);
         }
     }
 
@@ -55,6 +62,7 @@ public sealed interface Answer extends Encodable {
             case 1 -> new Refused(in.flag(), in.text());
             case 2 -> new Unknown();
             case 3 -> new NotLeader(in.count() - 1);
+            case 4 -> new Moved(in.count());
             default -> throw MalformedException.unknown("answer", tag);
         };
     }

@@ -8,11 +8,12 @@ import pay.tessaly.cluster.placement.Shard;
 final class Call {
     final long id;
     final Message.Type type;
-    final Circuit circuit;
+
     final byte[] body;
     final long holdMs;
     final long deadlineMs;
     final Consumer<Answer> reply;
+    Circuit circuit;
     Predicate<Answer.Ok> turnedDown = _ -> false;
     int sends;
 

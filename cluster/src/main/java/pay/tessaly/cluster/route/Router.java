@@ -86,16 +86,21 @@ public final class Router {
     }
 
     private Call start(Message.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
-        Circuit circuit = circuits.get(shard);
-        if (circuit == null) {
-            circuit = new Circuit(shard, loop, view);
-            circuits.put(shard, circuit);
-        }
+        Circuit circuit = circuitOf(shard);
         Call call =
                 new Call(nextId++, type, circuit, body.toBytes(), holdMs, loop.nowMs() + holdMs + DEADLINE_MS, reply);
         calls.put(call.id, call);
         sweepLater();
         return call;
+    }
+
+    private Circuit circuitOf(int shard) {
+        Circuit circuit = circuits.get(shard);
+        if (circuit == null) {
+            circuit = new Circuit(shard, loop, view);
+            circuits.put(shard, circuit);
+        }
+        return circuit;
     }
 
     private void admit(Call call) {
@@ -198,6 +203,13 @@ public final class Router {
                 call.undecided--;
                 giveUp(call, answer);
             }
+            case Answer.Moved(int shard) -> {
+                call.undecided--;
+                if (from.equals(call.address) && call.replicaId != Shard.NO_REPLICA_ID) {
+                    onServed(call, from, false);
+                    follow(call, shard);
+                }
+            }
             case Answer.Unknown _ -> call.replicaId = Shard.NO_REPLICA_ID;
             case Answer.NotLeader(int leaderReplicaId) -> {
                 call.undecided--;
@@ -205,6 +217,16 @@ public final class Router {
                     redirect(call, leaderReplicaId);
                 }
             }
+        }
+    }
+
+    /** A call that has nowhere else to go yet waits for the next sweep. */
+    private void follow(Call call, int shard) {
+        call.replicaId = Shard.NO_REPLICA_ID;
+        if (shard > call.shard() && shard < view.placement().shards().size()) {
+            call.circuit = circuitOf(shard);
+            call.sends = 1;
+            route(call);
         }
     }
 

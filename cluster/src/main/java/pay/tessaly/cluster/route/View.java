@@ -2,10 +2,11 @@ package pay.tessaly.cluster.route;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.health.NodeHealth;
@@ -21,7 +22,10 @@ public final class View {
     /** In {@code witnessed}: this node has no running replica of the shard. */
     public static final int NOT_WITNESSED = -2;
 
-    private record Known(Placement placement, AtomicIntegerArray witnessed, AtomicIntegerArray guessed) {}
+    /** A later placement shares these with the earlier ones, so that no reactor's word is lost while shards are added. */
+    private record Hint(AtomicInteger witnessed, AtomicInteger guessed) {}
+
+    private record Known(Placement placement, List<Hint> hints) {}
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
@@ -54,27 +58,27 @@ public final class View {
 
     public void adopt(Placement placement) {
         Known old = known;
-        known = old != null
-                ? new Known(placement, old.witnessed, old.guessed)
-                : new Known(
-                        placement,
-                        new AtomicIntegerArray(placement.shards().stream()
-                                .mapToInt(_ -> NOT_WITNESSED)
-                                .toArray()),
-                        new AtomicIntegerArray(placement.shards().stream()
-                                .mapToInt(Shard::preferred)
-                                .toArray()));
+        List<Hint> hints = new ArrayList<>(old == null ? List.of() : old.hints);
+        placement.shards().stream()
+                .skip(hints.size())
+                .forEach(shard ->
+                        hints.add(new Hint(new AtomicInteger(NOT_WITNESSED), new AtomicInteger(shard.preferred()))));
+        known = new Known(placement, hints);
+    }
+
+    private Hint hint(int shard) {
+        return requireNonNull(known).hints.get(shard);
     }
 
     /** From this node's own replica: the replica that it follows, {@link Shard#NO_REPLICA_ID} or {@link #NOT_WITNESSED}. */
     public void witness(int shard, int leaderReplicaId) {
-        requireNonNull(known).witnessed.set(shard, leaderReplicaId);
+        hint(shard).witnessed.set(leaderReplicaId);
         guess(shard, leaderReplicaId);
     }
 
     void guess(int shard, int leaderReplicaId) {
         if (leaderReplicaId >= 0) {
-            requireNonNull(known).guessed.set(shard, leaderReplicaId);
+            hint(shard).guessed.set(leaderReplicaId);
         }
     }
 
@@ -82,8 +86,10 @@ public final class View {
     public void report(List<Integer> leaderReplicaIds) {
         List<Integer> before = reported;
         reported = leaderReplicaIds;
-        for (int shard = 0; shard < leaderReplicaIds.size(); shard++) {
-            if (before.isEmpty() || !before.get(shard).equals(leaderReplicaIds.get(shard))) {
+        for (int shard = 0;
+                shard < Math.min(leaderReplicaIds.size(), placement().shards().size());
+                shard++) {
+            if (shard >= before.size() || !before.get(shard).equals(leaderReplicaIds.get(shard))) {
                 guess(shard, leaderReplicaIds.get(shard));
             }
         }
@@ -91,13 +97,13 @@ public final class View {
 
     /** Where to send a call, or {@link Shard#NO_REPLICA_ID} while this node's own replica sees no leader. */
     int target(int shard) {
-        Known now = requireNonNull(known);
-        int witnessed = now.witnessed.get(shard);
-        return witnessed == NOT_WITNESSED ? now.guessed.get(shard) : witnessed;
+        Hint hint = hint(shard);
+        int witnessed = hint.witnessed.get();
+        return witnessed == NOT_WITNESSED ? hint.guessed.get() : witnessed;
     }
 
     boolean isWitnessed(int shard) {
-        return requireNonNull(known).witnessed.get(shard) != NOT_WITNESSED;
+        return hint(shard).witnessed.get() != NOT_WITNESSED;
     }
 
     int replicaIdAt(int shard, String address) {
@@ -110,18 +116,18 @@ public final class View {
 
     /** The replica that this node has reason to think leads, or {@link Shard#NO_REPLICA_ID}. */
     public int liveLeader(int shard) {
-        int witnessed = requireNonNull(known).witnessed.get(shard);
+        int witnessed = hint(shard).witnessed.get();
         List<Integer> replicaIds = reported;
         if (witnessed != NOT_WITNESSED) {
             return witnessed;
         }
-        return replicaIds.isEmpty() ? Shard.NO_REPLICA_ID : replicaIds.get(shard);
+        return shard >= replicaIds.size() ? Shard.NO_REPLICA_ID : replicaIds.get(shard);
     }
 
     /** Whether the directory last said that the shard has a leader, whatever this node's own replica sees. */
     public boolean isReportedLed(int shard) {
         List<Integer> replicaIds = reported;
-        return !replicaIds.isEmpty() && replicaIds.get(shard) != Shard.NO_REPLICA_ID;
+        return shard < replicaIds.size() && replicaIds.get(shard) != Shard.NO_REPLICA_ID;
     }
 
     public SettingsLease settings() {

@@ -33,9 +33,9 @@ public final class ShardKinds {
         return ref.kind() == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
     }
 
-    /** Every checkout and ledger shard, in the order of their ids. */
+    /** Every working checkout and ledger shard, in the order of their ids. */
     public static List<Shard> shards(Placement placement) {
-        return placement.shards().stream()
+        return placement.workingShards().stream()
                 .filter(shard -> ALL.contains(shard.kind()))
                 .toList();
     }
