@@ -74,6 +74,8 @@ public final class Problem extends RuntimeException {
                 new Problem(409, "already_completed", "the checkout's completion is decided; refund it instead");
             case ALREADY_COMPENSATED ->
                 new Problem(409, "already_compensated", "the checkout's compensation is decided");
+            case NOT_COMPLETED ->
+                new Problem(409, "checkout_not_completed", "nothing of this checkout is sold; cancel it, or wait");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");

@@ -53,6 +53,13 @@ public final class Decoder {
         return (int) value;
     }
 
+    /** Moves past a marker below 128 if it is next. Optional fields follow one, where a stored form had no room for them. */
+    public boolean skipIf(int marker) {
+        boolean isNext = offset < end && buffer[offset] == marker;
+        offset += isNext ? 1 : 0;
+        return isNext;
+    }
+
     public boolean flag() {
         return number() != 0;
     }

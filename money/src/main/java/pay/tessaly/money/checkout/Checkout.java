@@ -33,6 +33,7 @@ public final class Checkout implements Saga {
 
     private static final int CAPTURE_ASKED = 1;
     private static final int CAPTURES_IN_DOUBT = 2;
+    private static final int HAS_RETURNS = 256;
 
     public enum Phase {
         AUTHORIZING,
@@ -77,6 +78,7 @@ public final class Checkout implements Saga {
     private int unposted;
     private long deadlineMs;
     private long changedAtMs;
+    private Returns returns = Returns.NONE;
 
     private Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
@@ -164,7 +166,7 @@ public final class Checkout implements Saga {
         return unposted;
     }
 
-    /** What it will be when its last sale is acknowledged. Nothing else changes a checkout that waits for that. */
+    /** What it will be when its last sale is acknowledged. Nothing else changes the phase of a checkout that waits for that. */
     public Checkout asCompleted() {
         Checkout completed = new Checkout(id, order, steps, createdAtMs);
         completed.phase = Phase.COMPLETED;
@@ -172,7 +174,23 @@ public final class Checkout implements Saga {
         completed.captureAsked = captureAsked;
         completed.deadlineMs = deadlineMs;
         completed.changedAtMs = changedAtMs;
+        completed.returns = returns;
         return completed;
+    }
+
+    /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
+    boolean isSold(int leg, FeatureLevel level) {
+        return steps.capture(leg).hasSucceeded()
+                && (phase == Phase.COMPLETED || (phase == Phase.POSTING && level.atLeast(FeatureLevel.V0_3)));
+    }
+
+    public Returns returns() {
+        return returns;
+    }
+
+    void restate(Returns now) {
+        version += now.equals(returns) ? 0 : 1;
+        returns = now;
     }
 
     /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */
@@ -376,9 +394,14 @@ public final class Checkout implements Saga {
                 .choice(phase)
                 .choice(reason())
                 .number(version)
-                .number((captureAsked ? CAPTURE_ASKED : 0) | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0))
+                .number((captureAsked ? CAPTURE_ASKED : 0)
+                        | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
+                        | (returns.isEmpty() ? 0 : HAS_RETURNS))
                 .number(unposted);
         out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
+        if (!returns.isEmpty()) {
+            returns.write(out);
+        }
     }
 
     public static Checkout read(String id, Decoder in) {
@@ -393,6 +416,7 @@ public final class Checkout implements Saga {
         checkout.unposted = in.count();
         checkout.deadlineMs = checkout.createdAtMs + in.number();
         checkout.changedAtMs = checkout.createdAtMs + in.number();
+        checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
         return checkout;
     }
 }

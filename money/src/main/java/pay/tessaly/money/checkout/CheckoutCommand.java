@@ -22,6 +22,7 @@ public sealed interface CheckoutCommand extends Command {
     int END_HOLD_WATCH = 15;
     int WAKE_DUE = 20;
     int PARK = 21;
+    int REFUND_ALL = 60;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -61,6 +62,11 @@ public sealed interface CheckoutCommand extends Command {
     record Submit(String id, Order order, boolean provedNew) implements CheckoutCommand {
         public Submit(String id, Order order) {
             this(id, order, false);
+        }
+
+        @Override
+        public FeatureLevel since() {
+            return order.since();
         }
 
         @Override
@@ -112,10 +118,24 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    record AskRefund(String checkout, String id, String seller, long amount) implements CheckoutCommand, Transfer {
+    record AskRefund(String checkout, String id, String seller, long amount, RefundNote note)
+            implements CheckoutCommand, Transfer {
+        public AskRefund(String checkout, String id, String seller, long amount) {
+            this(checkout, id, seller, amount, RefundNote.NONE);
+        }
+
+        @Override
+        public FeatureLevel since() {
+            return note.hasContent() ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
+        }
+
         @Override
         public void write(Encoder out) {
-            out.number(ASK_REFUND).text(checkout).text(id).text(seller).number(amount);
+            write(ASK_REFUND, out);
+        }
+
+        private void write(int tag, Encoder out) {
+            note.write(out.number(tag).text(checkout).text(id).text(seller).number(amount));
         }
 
         @Override
@@ -129,18 +149,32 @@ public sealed interface CheckoutCommand extends Command {
         }
 
         static AskRefund read(Decoder in) {
-            return new AskRefund(in.text(), in.text(), in.text(), in.number());
+            return new AskRefund(in.text(), in.text(), in.text(), in.number(), RefundNote.read(in));
         }
     }
 
     record TryRefund(AskRefund asked) implements CheckoutCommand {
         @Override
+        public FeatureLevel since() {
+            return asked.since();
+        }
+
+        @Override
         public void write(Encoder out) {
-            out.number(TRY_REFUND)
-                    .text(asked.checkout)
-                    .text(asked.id)
-                    .text(asked.seller)
-                    .number(asked.amount);
+            asked.write(TRY_REFUND, out);
+        }
+    }
+
+    /** @param seller empty for all legs */
+    record RefundAll(String checkout, String id, String seller, RefundNote note) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            note.write(out.number(REFUND_ALL).text(checkout).text(id).text(seller));
         }
     }
 
@@ -188,6 +222,7 @@ public sealed interface CheckoutCommand extends Command {
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
+            case REFUND_ALL -> new RefundAll(in.text(), in.text(), in.text(), RefundNote.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE -> new WakeDue(in.count());
             case PARK -> new Park(in.list(Decoder::text));

@@ -32,15 +32,20 @@ public final class Orchestrator implements SagaStateMachine {
     private final Sagas<Checkout> checkouts;
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
+    private final Refunds refunding;
     private final Outbox outbox;
     private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
     private FeatureLevel level = FeatureLevel.V0_2;
 
+    /** Where the records of release 0.2 end. Its checkouts don't hold their {@link Returns}. */
+    private long firstLevelEnd;
+
     public Orchestrator(Archive archive, int ledgerShards) {
         checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
         refundable = new Refundable(archive);
+        refunding = new Refunds(archive, checkouts, refunds, refundable);
         outbox = new Outbox(ledgerShards);
         clawbacks = new Clawbacks(this, refundable);
     }
@@ -75,8 +80,9 @@ public final class Orchestrator implements SagaStateMachine {
                 watchedHolds.remove(id);
                 yield Verdict.OK;
             }
-            case CheckoutCommand.AskRefund asked -> refund(asked, true, context);
-            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refund(asked, false, context);
+            case CheckoutCommand.AskRefund asked -> refunding.ask(asked, true, context);
+            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refunding.ask(asked, false, context);
+            case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, context);
         };
     }
 
@@ -92,10 +98,7 @@ public final class Orchestrator implements SagaStateMachine {
     private Reply settle(Outcome outcome, Context context) {
         OperationRef ref = outcome.ref();
         if (ref.kind() == OperationRef.Kind.REFUND) {
-            Refund refund = refunds.findOpen(Saga.key(ref.owner(), ref.part()));
-            if (refund != null && refund.settle(outcome, refundable, context)) {
-                context.effects().settled(ref);
-            }
+            refunding.settle(outcome, context);
         } else {
             settle(ref.owner(), List.of(outcome), context);
         }
@@ -185,28 +188,8 @@ public final class Orchestrator implements SagaStateMachine {
         return verdict == Verdict.OK ? checkout : verdict;
     }
 
-    private Reply refund(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
-        String key = Saga.key(asked.checkout(), asked.id());
-        Refund known = refunds.find(key);
-        if (known != null) {
-            return known.seller().equals(asked.seller()) && known.split().amount() == asked.amount()
-                    ? known
-                    : Verdict.ID_REUSED;
-        }
-        Checkout checkout = checkouts.find(asked.checkout());
-        if (checkout == null) {
-            return Verdict.NOT_FOUND;
-        }
-        int leg = checkout.order().legOf(asked.seller());
-        if (leg < 0) {
-            return Verdict.SELLER_NOT_IN_CHECKOUT;
-        }
-        Refund refund = Refund.start(key, checkout, leg, asked.amount(), refundable, level, context);
-        if (refund.isFinal() && !mayFail) {
-            return Verdict.WOULD_FAIL;
-        }
-        refunds.add(refund, context.effects());
-        return refund;
+    public Reply showFullRefund(String checkout, String id) {
+        return refunding.showFull(checkout, id);
     }
 
     /** Of those in memory, as {@link #undecidedCheckouts} and {@link #openCheckoutCount} are. */
@@ -256,6 +239,7 @@ public final class Orchestrator implements SagaStateMachine {
     public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
         Context context = new Context(nowMs, outbox, effects, clawbacks, level);
         change(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
+        refunding.restate(fact.checkout(), context);
     }
 
     /** Queues an entry that no saga waits for. */
@@ -279,10 +263,16 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public void upgrade(FeatureLevel next) {
-        level = next;
-        if (next.atLeast(FeatureLevel.V0_3)) {
+        if (next.atLeast(FeatureLevel.V0_3) && !level.atLeast(FeatureLevel.V0_3)) {
             checkouts.startParking();
+            endFirstLevelAt(refunding.archive().end());
         }
+        level = next;
+    }
+
+    private void endFirstLevelAt(long position) {
+        firstLevelEnd = position;
+        checkouts.completeWhenRead(position, old -> old.restate(Returns.of(old, refundable)));
     }
 
     @Override
@@ -311,7 +301,7 @@ public final class Orchestrator implements SagaStateMachine {
         refunds.write(out);
         outbox.write(out);
         if (level.atLeast(FeatureLevel.V0_3)) {
-            out.list(watchedHolds, (id, to) -> to.text(id));
+            out.list(watchedHolds, (id, to) -> to.text(id)).number(firstLevelEnd);
         }
     }
 
@@ -322,6 +312,7 @@ public final class Orchestrator implements SagaStateMachine {
         outbox.load(in);
         if (level.atLeast(FeatureLevel.V0_3)) {
             watchedHolds.addAll(in.list(Decoder::text));
+            endFirstLevelAt(in.number());
         }
     }
 }

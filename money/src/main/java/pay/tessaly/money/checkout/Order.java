@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
 
 /**
@@ -16,13 +17,18 @@ public final class Order implements Encodable {
     public static final int MAX_LEGS = 50;
     public static final int DEFAULT_TIMEOUT_S = 900;
 
+    /** In the binary form, flags of the order. The fields that they announce follow the legs, in this order. */
+    private static final int MANUAL_CAPTURE = 1;
+
+    private static final int HAS_METADATA = 4;
+
     public record Leg(String seller, Split split) {}
 
-    private record Details(String shopper, String currency, String paymentMethod, List<Leg> legs) {}
+    private record Details(String shopper, String currency, String paymentMethod, List<Leg> legs, Metadata metadata) {}
 
     private final byte[] bytes;
     private final int timeoutS;
-    private final boolean manualCapture;
+    private final int flags;
     private final int legCount;
     private @Nullable Details details;
 
@@ -39,18 +45,18 @@ public final class Order implements Encodable {
                         .text(currency)
                         .text(paymentMethod)
                         .number(timeoutS)
-                        .flag(manualCapture)
+                        .number(manualCapture ? MANUAL_CAPTURE : 0)
                         .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
                         .toBytes(),
                 timeoutS,
-                manualCapture,
+                manualCapture ? MANUAL_CAPTURE : 0,
                 legs.size());
     }
 
-    private Order(byte[] bytes, int timeoutS, boolean manualCapture, int legCount) {
+    private Order(byte[] bytes, int timeoutS, int flags, int legCount) {
         this.bytes = bytes;
         this.timeoutS = timeoutS;
-        this.manualCapture = manualCapture;
+        this.flags = flags;
         this.legCount = legCount;
     }
 
@@ -58,18 +64,49 @@ public final class Order implements Encodable {
     public static Order read(Decoder in) {
         Decoder start = in.fork();
         int timeoutS = in.skipText().skipText().skipText().count();
-        boolean manualCapture = in.flag();
+        int flags = in.count();
         int legCount = in.count();
         for (int leg = 0; leg < legCount; leg++) {
             Split.skip(in.skipText());
         }
-        return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, manualCapture, legCount);
+        if ((flags & HAS_METADATA) != 0) {
+            Metadata.skip(in);
+        }
+        return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
+    }
+
+    public Order with(Metadata metadata) {
+        return metadata.isEmpty() ? this : with(HAS_METADATA, metadata);
+    }
+
+    /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
+    private Order with(int flag, Encodable fields) {
+        Decoder in = new Decoder(bytes);
+        in.skipText().skipText().skipText().count();
+        Encoder out = new Encoder().raw(bytes, 0, bytes.length - in.remaining());
+        in.copyRest(out.number(in.count() | flag));
+        fields.write(out);
+        return new Order(out.toBytes(), timeoutS, flags | flag, legCount);
+    }
+
+    private boolean has(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    /** The level that a shard needs to read it. */
+    public FeatureLevel since() {
+        return (flags & ~MANUAL_CAPTURE) == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_3;
     }
 
     private Details details() {
         if (details == null) {
             Decoder in = new Decoder(bytes);
-            details = new Details(in.text(), in.text(), in.text(), readLegs(in));
+            details = new Details(
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    readLegs(in),
+                    has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE);
         }
         return details;
     }
@@ -102,7 +139,11 @@ public final class Order implements Encodable {
     }
 
     public boolean manualCapture() {
-        return manualCapture;
+        return has(MANUAL_CAPTURE);
+    }
+
+    public Metadata metadata() {
+        return has(HAS_METADATA) ? details().metadata : Metadata.NONE;
     }
 
     public List<Leg> legs() {
@@ -136,7 +177,8 @@ public final class Order implements Encodable {
                 && currency().equals(other.currency())
                 && paymentMethod().equals(other.paymentMethod())
                 && timeoutS == other.timeoutS
-                && manualCapture == other.manualCapture
+                && flags == other.flags
+                && metadata().equals(other.metadata())
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }
 }

@@ -41,6 +41,7 @@ public final class Refund implements Saga {
     private final String capture;
     private final long createdAtMs;
     private Split split;
+    private RefundNote note = RefundNote.NONE;
     private Phase phase = Phase.PENDING;
     private Step step = new Step();
     private int unposted;
@@ -60,17 +61,16 @@ public final class Refund implements Saga {
             Checkout checkout,
             int leg,
             long amount,
+            RefundNote note,
             Refundable refundable,
-            FeatureLevel level,
             Context context) {
         Order order = checkout.order();
         Order.Leg sold = order.legs().get(leg);
         String capture = checkout.steps().capture(leg).operation();
         Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
-        // A checkout that is posting will complete, and its sale is ahead of this refund in the seller's outbox queue.
-        boolean isSold = checkout.phase() == Checkout.Phase.COMPLETED
-                || (checkout.phase() == Checkout.Phase.POSTING && level.atLeast(FeatureLevel.V0_3));
-        Split share = isSold ? refundable.take(checkout.key(), sold, amount, level) : null;
+        refund.note = note;
+        boolean isSold = checkout.isSold(leg, context.level());
+        Split share = isSold ? refundable.take(checkout.key(), sold, amount, context.level()) : null;
         if (share == null) {
             refund.phase = isSold ? Phase.EXCEEDS_CAPTURED : Phase.CHECKOUT_NOT_COMPLETED;
         } else {
@@ -147,6 +147,10 @@ public final class Refund implements Saga {
         return split;
     }
 
+    public RefundNote note() {
+        return note;
+    }
+
     public long createdAtMs() {
         return createdAtMs;
     }
@@ -163,11 +167,13 @@ public final class Refund implements Saga {
     @Override
     public void write(Encoder out) {
         split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
+        note.write(out);
         step.write(FinishTime.write(finishedAtMs, out).choice(phase).number(unposted));
     }
 
     public static Refund read(String key, Decoder in) {
         Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
+        refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);
         refund.unposted = in.count();

@@ -4,9 +4,17 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
-/** The definite end of one attempt. There is no value for a timeout or an error, since those settle nothing. */
-public record Outcome(OperationRef ref, Result result, String operation) implements Encodable {
+/**
+ * The definite end of one attempt. There is no value for a timeout or an error, since those settle nothing.
+ *
+ * @param declineCode the gateway's, or empty
+ */
+public record Outcome(OperationRef ref, Result result, String operation, String declineCode) implements Encodable {
+    /** In a binary form it comes before a result or a step's state, and is the number of neither. */
+    static final int DECLINE_CODE_FOLLOWS = 110;
+
     public enum Result {
         SUCCEEDED,
         DECLINED,
@@ -16,13 +24,27 @@ public record Outcome(OperationRef ref, Result result, String operation) impleme
         static final List<Result> ALL = List.of(values());
     }
 
+    public Outcome(OperationRef ref, Result result, String operation) {
+        this(ref, result, operation, "");
+    }
+
+    /** Release 0.2 can't read a decline code. */
+    public Outcome readableAt(FeatureLevel level) {
+        return declineCode.isEmpty() || level.atLeast(FeatureLevel.V0_3) ? this : new Outcome(ref, result, operation);
+    }
+
     @Override
     public void write(Encoder out) {
         ref.write(out);
+        if (!declineCode.isEmpty()) {
+            out.number(DECLINE_CODE_FOLLOWS).text(declineCode);
+        }
         out.choice(result).text(operation);
     }
 
     public static Outcome read(Decoder in) {
-        return new Outcome(OperationRef.read(in), in.choice(Result.ALL), in.text());
+        OperationRef ref = OperationRef.read(in);
+        String declineCode = in.skipIf(DECLINE_CODE_FOLLOWS) ? in.text() : "";
+        return new Outcome(ref, in.choice(Result.ALL), in.text(), declineCode);
     }
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -28,6 +29,11 @@ public final class Sagas<S extends Saga> implements Encodable {
     private final BiFunction<String, Decoder, S> reader;
     private boolean parks;
 
+    /** Completes the sagas that were archived before this position, by a release that kept less in them. */
+    private Consumer<S> completeOld = _ -> {};
+
+    private long oldEnd;
+
     public Sagas(Archive archive, int kind, BiFunction<String, Decoder, S> reader) {
         this.archive = archive;
         this.kind = kind;
@@ -40,6 +46,11 @@ public final class Sagas<S extends Saga> implements Encodable {
         parks = true;
     }
 
+    public void completeWhenRead(long archivedBefore, Consumer<S> complete) {
+        oldEnd = archivedBefore;
+        completeOld = complete;
+    }
+
     public ParkedSagas parked() {
         return parked;
     }
@@ -50,7 +61,15 @@ public final class Sagas<S extends Saga> implements Encodable {
             return saga;
         }
         Archive.Item item = archive.find(key);
-        return item == null ? null : reader.apply(key, item.value());
+        return item == null ? null : read(item);
+    }
+
+    private S read(Archive.Item item) {
+        S saga = reader.apply(item.key(), item.value());
+        if (item.position() < oldEnd) {
+            completeOld.accept(saga);
+        }
+        return saga;
     }
 
     /** The reply that {@link #find}'s saga would give, without unpacking it. It must be written before anything changes. */
@@ -64,7 +83,10 @@ public final class Sagas<S extends Saga> implements Encodable {
             return Reply.of(bytes::copyRest);
         }
         Archive.Item item = archive.find(key);
-        return item == null ? Verdict.NOT_FOUND : Reply.of(item.value()::copyRest);
+        if (item == null) {
+            return Verdict.NOT_FOUND;
+        }
+        return item.position() < oldEnd ? read(item) : Reply.of(item.value()::copyRest);
     }
 
     /** It leaves out parked sagas, which have no call or entry under way. */

@@ -27,6 +27,7 @@ public final class Step implements Encodable {
     private int attempt;
     private long sinceMs;
     private String operation = "";
+    private String declineCode = "";
     private long withheld;
     private long withheldNext;
 
@@ -73,6 +74,7 @@ public final class Step implements Encodable {
             return false;
         }
         operation = outcome.operation();
+        declineCode = outcome.declineCode();
         switch (outcome.result()) {
             case SUCCEEDED -> state = State.SUCCEEDED;
             case DECLINED -> state = State.DECLINED;
@@ -117,8 +119,16 @@ public final class Step implements Encodable {
         return operation;
     }
 
+    /** The gateway's reason for declining the step, or empty. */
+    public String declineCode() {
+        return isDeclined() ? declineCode : "";
+    }
+
     @Override
     public void write(Encoder out) {
+        if (!declineCode().isEmpty()) {
+            out.number(Outcome.DECLINE_CODE_FOLLOWS).text(declineCode);
+        }
         if (isReduced()) {
             out.number(WITHHELD_FOLLOWS).number(withheld).number(withheldNext);
         }
@@ -132,6 +142,9 @@ public final class Step implements Encodable {
 
     public static Step read(Decoder in) {
         Step step = new Step();
+        if (in.skipIf(Outcome.DECLINE_CODE_FOLLOWS)) {
+            step.declineCode = in.text();
+        }
         int first = in.count();
         if (first == WITHHELD_FOLLOWS) {
             step.withheld = in.number();

@@ -20,6 +20,10 @@ public final class Stored {
     public static final int FILED = 24;
     public static final int SELLER_ACCOUNTS = 30;
     public static final int ACCOUNT_NAMES = 31;
+    public static final int RESTATED = 60;
+    public static final int FULL_REFUND = 61;
+    public static final int SEARCH_PAGE = 62;
+    public static final int SEARCH_RUN = 63;
 
     private Stored() {}
 }

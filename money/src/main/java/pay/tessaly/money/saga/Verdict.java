@@ -16,7 +16,8 @@ public enum Verdict implements Reply {
     /** The id of a break follows it. */
     ALREADY_PAID,
     /** Only for {@link Transfer#unlessItFails}. */
-    WOULD_FAIL;
+    WOULD_FAIL,
+    NOT_COMPLETED;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -1,0 +1,46 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * A refund of all that remained of an order, or of one seller's leg. It only names its parts, which are ordinary refunds
+ * and end each on its own. It is saved with them in one command, and never changes.
+ *
+ * @param seller empty for the whole order
+ * @param parts the ids of its refunds. There are none if nothing remained
+ */
+public record FullRefund(String seller, long createdAtMs, RefundNote note, List<String> parts) implements Encodable {
+    /** Leaves room in an id for a part's suffix. */
+    public static final int MAX_ID_CHARS = 57;
+
+    /** With its parts as they are now. */
+    public record Shown(FullRefund refund, List<Refund> parts) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            refund.write(out);
+            out.list(parts, (part, to) -> part.write(to.text(part.key())));
+        }
+
+        public static Shown read(Decoder in) {
+            return new Shown(FullRefund.read(in), in.list(part -> Refund.read(part.text(), part)));
+        }
+    }
+
+    /** No id contains a star, so it is no key of a {@link Refundable} leg. */
+    static String key(String checkout, String id) {
+        return checkout + "#*" + id;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        note.write(out.text(seller).number(createdAtMs));
+        out.list(parts, (part, to) -> to.text(part));
+    }
+
+    static FullRefund read(Decoder in) {
+        return new FullRefund(in.text(), in.number(), RefundNote.read(in), in.list(Decoder::text));
+    }
+}

@@ -1,0 +1,157 @@
+package pay.tessaly.money.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Sagas;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/** Starts and settles one shard's refunds, and keeps each checkout's {@link Returns} in step. */
+record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, Refundable refundable) {
+    Reply ask(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
+        String key = Saga.key(asked.checkout(), asked.id());
+        Refund known = sagas.find(key);
+        if (known != null) {
+            boolean isSame = known.seller().equals(asked.seller())
+                    && known.split().amount() == asked.amount()
+                    && known.note().agreesWith(asked.note());
+            return isSame ? known : Verdict.ID_REUSED;
+        }
+        Checkout checkout = checkouts.find(asked.checkout());
+        if (checkout == null) {
+            return Verdict.NOT_FOUND;
+        }
+        int leg = checkout.order().legOf(asked.seller());
+        if (leg < 0) {
+            return Verdict.SELLER_NOT_IN_CHECKOUT;
+        }
+        RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
+        Refund refund = Refund.start(key, checkout, leg, asked.amount(), note, refundable, context);
+        if (refund.isFinal() && !mayFail) {
+            return Verdict.WOULD_FAIL;
+        }
+        sagas.add(refund, context.effects());
+        if (!refund.isFinal()) {
+            restate(checkout.key(), context);
+        }
+        return refund;
+    }
+
+    /**
+     * The amounts are fixed here, in the command that reserves them, so a racing refund can't make the two overshoot. A
+     * retry finds the saved record and reserves nothing, even if a declined part has made money refundable again.
+     */
+    Reply askAll(CheckoutCommand.RefundAll asked, Context context) {
+        FullRefund known = findFull(asked.checkout(), asked.id());
+        if (known != null) {
+            return known.seller().equals(asked.seller()) && known.note().agreesWith(asked.note())
+                    ? show(asked.checkout(), known)
+                    : Verdict.ID_REUSED;
+        }
+        Checkout checkout = checkouts.find(asked.checkout());
+        if (checkout == null) {
+            return Verdict.NOT_FOUND;
+        }
+        List<Part> parts = partsOf(asked, checkout);
+        if (parts.isEmpty()) {
+            return Verdict.SELLER_NOT_IN_CHECKOUT;
+        }
+        if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
+            return Verdict.NOT_COMPLETED;
+        }
+        if (parts.stream()
+                .anyMatch(part -> part.made != null && !part.made.seller().equals(part.seller))) {
+            return Verdict.ID_REUSED;
+        }
+        List<String> ids = new ArrayList<>();
+        for (Part part : parts) {
+            if (part.made != null || start(part, checkout, asked.note(), context)) {
+                ids.add(Saga.idOf(part.key));
+            }
+        }
+        FullRefund made = new FullRefund(asked.seller(), context.nowMs(), asked.note(), ids);
+        archive.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
+        restate(checkout.key(), context);
+        return show(asked.checkout(), made);
+    }
+
+    /** @param made after a restore, a part may be booked again before its full refund is sent again */
+    private record Part(
+            String key, int leg, String seller, @Nullable Refund made) {}
+
+    /** Parts are numbered by their sellers' ids, since an order that is sent again may list its legs otherwise. */
+    private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout) {
+        List<String> sellers =
+                checkout.order().legs().stream().map(Order.Leg::seller).sorted().toList();
+        List<Part> parts = new ArrayList<>();
+        for (String seller : sellers) {
+            if (asked.seller().isEmpty() || asked.seller().equals(seller)) {
+                String key = Saga.key(asked.checkout(), asked.id() + ".all-" + (sellers.indexOf(seller) + 1));
+                parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key)));
+            }
+        }
+        return parts;
+    }
+
+    /** Returns whether anything was left to refund. */
+    private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
+        long left = checkout.isSold(part.leg, context.level())
+                ? refundable.left(checkout.key(), checkout.order().legs().get(part.leg))
+                : 0;
+        if (left > 0) {
+            sagas.add(Refund.start(part.key, checkout, part.leg, left, note, refundable, context), context.effects());
+        }
+        return left > 0;
+    }
+
+    Reply showFull(String checkout, String id) {
+        FullRefund found = findFull(checkout, id);
+        return found == null ? Verdict.NOT_FOUND : show(checkout, found);
+    }
+
+    private @Nullable FullRefund findFull(String checkout, String id) {
+        Archive.Item item = archive.find(FullRefund.key(checkout, id));
+        return item == null ? null : FullRefund.read(item.value());
+    }
+
+    private Reply show(String checkout, FullRefund refund) {
+        return Reply.of(new FullRefund.Shown(
+                refund,
+                refund.parts().stream()
+                        .map(part -> requireNonNull(sagas.find(Saga.key(checkout, part))))
+                        .toList()));
+    }
+
+    void settle(Outcome outcome, Context context) {
+        Refund refund =
+                sagas.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
+        if (refund != null && refund.settle(outcome, refundable, context)) {
+            context.effects().settled(outcome.ref());
+            if (refund.step().isDeclined()) {
+                restate(outcome.ref().owner(), context);
+            }
+        }
+    }
+
+    /** Must follow each change to what a leg has had refunded or charged back. */
+    void restate(String id, Context context) {
+        if (context.level().atLeast(FeatureLevel.V0_3)) {
+            Checkout checkout = requireNonNull(checkouts.find(id));
+            checkout.restate(Returns.of(checkout, refundable));
+            if (checkout.isFinal()) {
+                // Its first final record stays the only one that is an event, or that reconciliation books.
+                archive.append(Stored.RESTATED, id, checkout);
+            } else {
+                checkouts.changed(checkout, context.effects());
+            }
+        }
+    }
+}
