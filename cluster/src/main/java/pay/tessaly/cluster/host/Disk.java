@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.host;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +59,7 @@ public interface Disk {
         /** @throws CorruptException if the index is damaged */
         long find(String key);
 
-        void add(Map<String, Long> positions, long coveredUpTo);
+        void add(KeyPositions positions, long coveredUpTo);
 
         /** The last value given to {@link #add}, or 0. */
         long coveredUpTo();

@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.Properties;
+import java.util.function.ObjLongConsumer;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -25,6 +22,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /** A history's index in RocksDB. It has no log of its own: what a crash loses is read from the history again. */
 final class RocksIndex implements Disk.Index {
@@ -62,25 +60,6 @@ final class RocksIndex implements Disk.Index {
             .setKeepLogFileNum(2)
             .setMaxFileOpeningThreads(1);
 
-    /** @param head its first eight bytes, which settle most comparisons with no visit to the array */
-    private record Key(long head, byte[] bytes, long position) implements Comparable<Key> {
-        static Key of(String text, long position) {
-            byte[] bytes = text.getBytes(UTF_8);
-            long head = 0;
-            for (int i = 0; i < Long.BYTES; i++) {
-                head = head << Byte.SIZE | (i < bytes.length ? bytes[i] & 0xFF : 0);
-            }
-            return new Key(head, bytes, position);
-        }
-
-        @Override
-        public int compareTo(Key other) {
-            return head != other.head
-                    ? Long.compareUnsigned(head, other.head)
-                    : Arrays.compareUnsigned(bytes, other.bytes);
-        }
-    }
-
     private final Path folder;
     private final RocksDB db;
 
@@ -113,20 +92,25 @@ final class RocksIndex implements Disk.Index {
     }
 
     @Override
-    public void add(Map<String, Long> positions, long coveredUpTo) {
-        // RocksDB takes keys several times faster in order.
-        List<Key> sorted = new ArrayList<>(positions.size() + 1);
-        positions.forEach((key, position) -> sorted.add(Key.of(key, position)));
-        sorted.add(Key.of(COVERED, coveredUpTo));
-        sorted.sort(null);
+    public void add(KeyPositions positions, long coveredUpTo) {
         Encoder value = new Encoder();
         try (WriteBatch batch = new WriteBatch()) {
-            for (Key each : sorted) {
-                batch.put(each.bytes, value.clear().number(each.position).toBytes());
-            }
+            ObjLongConsumer<byte[]> put = (key, position) ->
+                    put(batch, key, value.clear().number(position).toBytes());
+            put.accept(COVERED.getBytes(UTF_8), coveredUpTo);
+            // RocksDB takes keys several times faster in order.
+            positions.forEachSorted(put);
             while (!tryWrite(batch)) {
                 FileDisk.waitForRoom();
             }
+        } catch (RocksDBException failure) {
+            throw corrupt(folder, failure);
+        }
+    }
+
+    private void put(WriteBatch batch, byte[] key, byte[] value) {
+        try {
+            batch.put(key, value);
         } catch (RocksDBException failure) {
             throw corrupt(folder, failure);
         }

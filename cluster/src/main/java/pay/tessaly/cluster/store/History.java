@@ -9,6 +9,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /** A shard's archive as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements Archive {
@@ -28,13 +29,16 @@ final class History implements Archive {
     private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
 
     /** Keys that the index doesn't have yet: those since the last checkpoint, and those that it is adding now. */
-    private RecentKeys recent = new RecentKeys(0, this::read);
+    private RecentKeys recent = new RecentKeys(this::read);
 
-    private RecentKeys beingIndexed = new RecentKeys(0, this::read);
+    private RecentKeys beingIndexed = new RecentKeys(this::read);
+
+    private long recentFrom;
 
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
         this.jobs = jobs;
+        recentFrom = end;
         unwritten.add(new Block(end, new Encoder()));
     }
 
@@ -152,12 +156,18 @@ final class History implements Archive {
         }
     }
 
-    void startIndexing() {
+    /** Returns the job that indexes all records so far. It may run once a checkpoint covers them. */
+    Runnable startIndexing() {
+        long from = recentFrom;
+        long end = end();
+        KeyPositions keys = recent.added();
         beingIndexed = recent;
-        recent = new RecentKeys(recent.size(), this::read);
+        recent = recent.successor();
+        recentFrom = end;
+        return () -> stored.index(from, keys, end);
     }
 
     void finishIndexing() {
-        beingIndexed = new RecentKeys(0, this::read);
+        beingIndexed = new RecentKeys(this::read);
     }
 }

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.store;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /**
  * The file of a shard's history, and its index. Every replica has the same records at the same positions, so writing a
@@ -163,7 +163,7 @@ final class HistoryFile {
             throw CorruptException.inIndex("the index of " + name + " is another history's");
         }
         if (owner == Disk.Index.MISSING) {
-            index().add(Map.of(OWNER_KEY, checksums.historyId()), index().coveredUpTo());
+            index().add(KeyPositions.of(Map.of(OWNER_KEY, checksums.historyId())), index().coveredUpTo());
         }
         indexUpTo(end);
     }
@@ -190,12 +190,12 @@ final class HistoryFile {
             throw CorruptException.inIndex("the index of " + name + " is newer than its checkpoint");
         }
         while (position < end) {
-            Map<String, Long> positions = new HashMap<>();
+            KeyPositions positions = new KeyPositions();
             Decoder in = new Decoder(read(position, (int) Math.min(end - position, INDEX_STEP_BYTES)));
             long from = position;
             for (Archive.Item item = next(in, position); item != null; item = next(in, position)) {
                 if (!item.key().isEmpty()) {
-                    positions.put(item.key(), position);
+                    positions.add(item.key(), position);
                 }
                 position = item.next();
             }
@@ -207,10 +207,16 @@ final class HistoryFile {
         }
     }
 
+    /** Like {@link #indexUpTo}, but it needn't read the records after {@code from} again, since these are their keys. */
+    void index(long from, KeyPositions keys, long end) {
+        indexUpTo(from);
+        index().add(keys, end);
+    }
+
     /** The record that {@code in} is at, or null if it is cut short or damaged. */
     static Archive.@Nullable Item next(Decoder in, long position) {
         int before = in.remaining();
-        Decoder record = in.checked();
+        Decoder record = before == 0 ? null : in.checked();
         return record == null
                 ? null
                 : new Archive.Item(position, position + before - in.remaining(), record.count(), record.text(), record);

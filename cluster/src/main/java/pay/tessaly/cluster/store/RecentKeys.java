@@ -5,19 +5,31 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /**
- * Where the keys are that the index doesn't have yet. It keeps hashes, not keys, which gives the garbage collector
+ * Where the keys are that the index doesn't have yet. They are found by their hashes, which gives the garbage collector
  * nothing to trace. A hit is checked against the record, and a key whose hash is taken uses the next.
  */
 final class RecentKeys {
     private final Long2LongOpenHashMap positions;
     private final LongFunction<Archive.Item> records;
 
-    RecentKeys(int expected, LongFunction<Archive.Item> records) {
-        positions = new Long2LongOpenHashMap(expected);
+    private final KeyPositions added;
 
+    RecentKeys(LongFunction<Archive.Item> records) {
+        this(0, new KeyPositions(), records);
+    }
+
+    private RecentKeys(int expected, KeyPositions added, LongFunction<Archive.Item> records) {
+        positions = new Long2LongOpenHashMap(expected);
+        this.added = added;
         this.records = records;
+    }
+
+    /** An empty one with room for as many keys. */
+    RecentKeys successor() {
+        return new RecentKeys(positions.size(), added.successor(), records);
     }
 
     void put(String key, long position) {
@@ -27,6 +39,7 @@ final class RecentKeys {
             hash++;
         }
         positions.put(hash, position);
+        added.add(key, position);
     }
 
     Archive.@Nullable Item find(String key) {
@@ -39,7 +52,7 @@ final class RecentKeys {
         return null;
     }
 
-    int size() {
-        return positions.size();
+    KeyPositions added() {
+        return added;
     }
 }

@@ -132,7 +132,7 @@ public final class ShardStore {
         state.applied = snapshot.applied();
         state.appliedMark = snapshot.mark();
         log.raiseTerm(snapshot.applied().term());
-        save(snapshot, true, () -> {
+        save(snapshot, () -> file().indexUpTo(snapshot.historyEnd()), () -> {
             wal.note(shard, state.tail());
             history = new History(file(), jobs, snapshot.historyEnd());
             then.accept(snapshot.image());
@@ -170,9 +170,10 @@ public final class ShardStore {
         if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
             wantsCheckpoint = false;
             History current = requireNonNull(history);
+            // First, since a machine that lags appends what it owes before it gives its image.
+            Snapshot snapshot = snapshot(machine);
             current.flush();
-            current.startIndexing();
-            save(snapshot(machine), true, current::finishIndexing);
+            save(snapshot, current.startIndexing(), current::finishIndexing);
         }
     }
 
@@ -180,7 +181,7 @@ public final class ShardStore {
     public void tickUnloaded() {
         if (found != null && scrubber.isBlocking() && isCheckpointDue()) {
             Checkpoint old = found.checkpoint();
-            save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), false, () -> {});
+            save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), () -> {}, () -> {});
         }
     }
 
@@ -188,7 +189,7 @@ public final class ShardStore {
         return !saving && wal.segmentsSince(walPosition) >= segmentsAllowed;
     }
 
-    private void save(Snapshot snapshot, boolean indexes, Runnable then) {
+    private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
         saving = true;
         long position = wal.end();
         Owner owner = storage.owner();
@@ -200,9 +201,7 @@ public final class ShardStore {
                     draft.write(storage.disk(), shard, owner, plain);
                     file().setPlain(plain);
                     wal.keep(shard, position);
-                    if (indexes) {
-                        file().indexUpTo(snapshot.historyEnd());
-                    }
+                    indexing.run();
                 },
                 () -> {
                     saved(position, snapshot.historyEnd());

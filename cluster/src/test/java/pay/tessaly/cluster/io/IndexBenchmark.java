@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /**
  * Fills one node's indexes as a long sale would, and prints its memory and the cost of looking for a new id. Arguments:
@@ -56,7 +57,7 @@ final class IndexBenchmark {
                 sample.forEach(key -> Invariant.check(index.find(key) == Disk.Index.MISSING, "an id is new"));
                 lookUpNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 lookUps += sample.size();
-                index.add(positions, keys);
+                index.add(KeyPositions.of(positions), keys);
             }
             if (round % (rounds / REPORTS) == 0) {
                 System.out.printf(

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ import org.rocksdb.WriteOptions;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 class RocksIndexTest {
     private static final int KEYS = 2000;
@@ -88,10 +91,30 @@ class RocksIndexTest {
     }
 
     @Test
+    void theLastPositionOfAKeyCounts(@TempDir Path folder) {
+        Map<String, Long> last = new HashMap<>();
+        KeyPositions added = new KeyPositions();
+        SplittableRandom random = new SplittableRandom(1);
+        for (long position = 0; position < 20 * KEYS; position++) {
+            String prefix = List.of("", "é", "alike-in-sixteen-bytes-").get(random.nextInt(3));
+            String key = prefix + random.nextInt(KEYS);
+            added.add(key, position);
+            last.put(key, position);
+        }
+        RocksIndex index = new RocksIndex(folder);
+        try {
+            index.add(added, 1);
+            last.forEach((key, position) -> assertThat(index.find(key)).as(key).isEqualTo(position));
+        } finally {
+            index.close();
+        }
+    }
+
+    @Test
     void memoryOutsideTheCacheDoesNotGrowWithTheKeys(@TempDir Path folder) throws Exception {
         RocksIndex index = new RocksIndex(folder);
         try {
-            index.add(positions(MANY_KEYS / 4), 1);
+            index.add(KeyPositions.of(positions(MANY_KEYS / 4)), 1);
             index.flush();
             assertThat(index.bytesOutsideCache()).isLessThan(MANY_KEYS / 4 / 10);
         } finally {
@@ -155,7 +178,7 @@ class RocksIndexTest {
     private static Map<String, Long> fill(Path folder) throws RocksDBException {
         RocksIndex index = new RocksIndex(folder);
         Map<String, Long> positions = positions(KEYS);
-        index.add(positions, KEYS);
+        index.add(KeyPositions.of(positions), KEYS);
         index.flush();
         index.close();
         return positions;

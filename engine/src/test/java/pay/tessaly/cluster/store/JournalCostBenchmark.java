@@ -56,8 +56,7 @@ final class JournalCostBenchmark {
             commands.forEach(command -> ledger.apply(new Decoder(command), nowMs++, Effects.NONE));
             long posted = threadNs();
             history.flush();
-            history.startIndexing();
-            file.indexUpTo(history.end());
+            history.startIndexing().run();
             history.finishIndexing();
             if (round >= WARM_UP_ROUNDS) {
                 postNs += posted - start;

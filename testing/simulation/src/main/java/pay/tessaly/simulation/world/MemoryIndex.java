@@ -1,15 +1,18 @@
 package pay.tessaly.simulation.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.KeyPositions;
 
 /** An index that, like the real one, has no log: any crash may undo its latest additions. */
 final class MemoryIndex implements Disk.Index {
-    private record Addition(Map<String, Long> positions, long coveredUpTo) {}
+    private record Addition(KeyPositions positions, long coveredUpTo) {}
 
     private final List<Addition> additions = new ArrayList<>();
     private final Map<String, Long> positions = new HashMap<>();
@@ -26,9 +29,9 @@ final class MemoryIndex implements Disk.Index {
     }
 
     @Override
-    public void add(Map<String, Long> added, long coveredUpTo) {
+    public void add(KeyPositions added, long coveredUpTo) {
         additions.add(new Addition(added, coveredUpTo));
-        positions.putAll(added);
+        added.forEachSorted((key, position) -> positions.put(new String(key, UTF_8), position));
     }
 
     @Override
