@@ -32,7 +32,7 @@ await requireSession();
 const pages = [
   { name: "overview", everyMs: 1000, show: overviewPage },
   { name: "checkouts", everyMs: 2000, show: (place) => (place.id ? checkoutPage(place) : checkoutsPage(place)) },
-  { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage()) },
+  { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage(place)) },
   { name: "payouts", everyMs: 3000, show: payoutsPage },
   { name: "ledger", everyMs: 3000, show: ledgerPage },
   { name: "reconciliation", everyMs: 5000, show: reconciliationPage },

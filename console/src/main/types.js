@@ -36,7 +36,7 @@
  * @property {{entries: number, lag_ms: number}} outbox
  */
 
-/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string}} Leg */
+/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, payable_at?: string, payable_on_release?: boolean}} Leg */
 
 /**
  * @typedef {object} Checkout
@@ -88,7 +88,9 @@
  * @property {{account: string, debit: number, credit: number}[]} postings
  */
 
-/** @typedef {{payable: Amount, in_transit: Amount}} Balance */
+/** @typedef {{payable: Amount, in_transit: Amount, pending: Amount}} Balance */
+/** @typedef {{checkout: string, seller: string, status: string, currency: string, amount: number, payable_at?: string, released_at?: string}} Funds */
+/** @typedef {{seller: string, currency: string, owed: Amount, pending: Amount}} Debt */
 /** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
 /** @typedef {Paged & {total_entries: number, opening: Balance, closing: Balance, entries: StatementLine[]}} Statement */
 /** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, created_at: string}} Transfer */

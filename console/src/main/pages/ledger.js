@@ -1,12 +1,15 @@
 /** @import { Amount, Place, TrialBalance } from "../types.js" */
 import { get, search } from "../api.js";
+import { ask } from "../dialog.js";
+import { downloadCsv } from "../download.js";
 import { form, h } from "../dom.js";
 import { money } from "../format.js";
-import { badge, code, empty, heading, here, quiet, section, table } from "../parts.js";
+import { badge, button, code, empty, heading, here, quiet, section, table } from "../parts.js";
 
 /** @type {Record<string, string>} */
 const MEANINGS = {
   "seller:*:payable": "Owed to sellers",
+  "seller:*:pending": "Not payable yet",
   "seller:*:in_transit": "Payouts on their way",
   "gateway:clearing": "Held at the gateway",
   "platform:fees": "Fees earned",
@@ -41,6 +44,26 @@ function trialBalance({ currency, debits, credits, accounts }) {
   );
 }
 
+/** @param {string} day */
+function exportJournal(day) {
+  /** @type {(label: string, name: string) => Element} */
+  const date = (label, name) =>
+    h("label.field", {}, label, h("input", { type: "date", name, value: day, required: true }));
+  ask(
+    {
+      title: "Export the journal",
+      lead: "Every entry of these UTC days as CSV, with a row for each posting.",
+      verb: "Download CSV",
+      fields: [date("First day", "from"), date("Last day", "to")],
+    },
+    async (field) => {
+      const [from, to] = [field("from"), field("to")];
+      await downloadCsv("/v1/journal", { from, to }, `journal-${from}-${to}.csv`);
+      return "The journal is downloaded.";
+    },
+  );
+}
+
 /** @param {Place} place */
 export async function ledgerPage({ query }) {
   const asOf = query.get("as_of");
@@ -62,6 +85,7 @@ export async function ledgerPage({ query }) {
         ),
         h("button.button", {}, "Show"),
       ),
+      button("Export the journal", () => exportJournal(asOf ?? yesterday)),
     ),
     currencies.length
       ? currencies.map(trialBalance)

@@ -1,7 +1,8 @@
 /** @import { Balance, CheckoutList, Hold, Paged, Place, Statement, Transfer } from "../types.js" */
 import { may, payOut } from "../actions.js";
-import { get, request, search, url } from "../api.js";
+import { get, search, url } from "../api.js";
 import { perform } from "../dialog.js";
+import { downloadCsv } from "../download.js";
 import { form, h } from "../dom.js";
 import { count, money, time, words } from "../format.js";
 import {
@@ -15,22 +16,21 @@ import {
   here,
   pager,
   quiet,
-  section,
   sellerLink,
   sum,
   table,
   tabs,
 } from "../parts.js";
 import { holdNotices } from "./payouts.js";
+import { debts, pendingOfSeller } from "./pending.js";
 
 const PAGE_ROWS = "25";
-const CSV_PAGE_ROWS = "1000";
 const MAX_RECENT_SELLERS = 15;
 
 /** @type {(seller: string) => Promise<{balances: (Balance & {currency: string})[]}>} */
 const readBalances = (seller) => get(url`/v1/sellers/${seller}/balances`);
 
-export async function sellersPage() {
+async function recentSellers() {
   /** @type {CheckoutList} */
   const { checkouts } = await get("/v1/recent-checkouts");
   const recent = new Set(checkouts.flatMap(({ legs }) => legs.map((leg) => leg.seller)));
@@ -43,6 +43,16 @@ export async function sellersPage() {
     ({ balances }) => money(balances.find((each) => each.currency === currency)?.payable ?? 0, currency),
     "number",
   ];
+  return table(
+    rows,
+    [["Seller", (row) => sellerLink(row.seller), "wide"], ...currencies.map(column)],
+    empty("No checkout has finished lately", "Open any seller by their id."),
+  );
+}
+
+/** @param {Place} place */
+export async function sellersPage({ query }) {
+  const showsDebts = query.get("show") === "debts";
   return [
     heading(
       "Sellers",
@@ -54,32 +64,17 @@ export async function sellersPage() {
         h("button.button", {}, "Open"),
       ),
     ),
-    section(
-      "In the latest checkouts",
-      null,
-      table(
-        rows,
-        [["Seller", (row) => sellerLink(row.seller), "wide"], ...currencies.map(column)],
-        empty("No checkout has finished lately", "Open any seller by their id."),
-      ),
-    ),
+    tabs(showsDebts ? "In debt" : "In the latest checkouts", {
+      "In the latest checkouts": "#/sellers",
+      "In debt": "#/sellers?show=debts",
+    }),
+    await (showsDebts ? debts(query) : recentSellers()),
   ];
 }
 
 /** @type {(seller: string, range: Record<string, string | null>) => Promise<string>} */
 async function download(seller, range) {
-  const pages = [];
-  /** @type {string | null} */
-  let after = null;
-  do {
-    const query = search({ ...range, format: "csv", limit: CSV_PAGE_ROWS, after });
-    const response = await request("GET", url`/v1/sellers/${seller}/statement` + query);
-    pages.push(await response.blob());
-    after = response.headers.get("next-cursor");
-  } while (after);
-  const href = URL.createObjectURL(new Blob(pages, { type: "text/csv" }));
-  /** @type {HTMLElement} */ (h("a", { href, download: `${seller}-${range.currency}.csv` })).click();
-  URL.revokeObjectURL(href);
+  await downloadCsv(url`/v1/sellers/${seller}/statement`, range, `${seller}-${range.currency}.csv`);
   return "The statement is downloaded.";
 }
 
@@ -119,6 +114,7 @@ async function statement({ id, query }, currency) {
           "number",
         ],
         ["Payable", (line) => h("strong", {}, money(line.balance.payable, currency)), "number"],
+        ["Pending", (line) => quiet(money(line.balance.pending, currency)), "number"],
       ],
       empty("No entries", "Nothing was posted for this seller in these days."),
     ),
@@ -149,6 +145,11 @@ async function payouts({ id, query }) {
   ];
 }
 
+const LISTS = [
+  { name: "pending", label: "Pending", show: pendingOfSeller },
+  { name: "payouts", label: "Payouts", show: payouts },
+];
+
 /** @param {Place} place */
 export async function sellerPage(place) {
   const { id, query } = place;
@@ -165,7 +166,7 @@ export async function sellerPage(place) {
   if (location.hash.split("?")[0] === url`#/sellers/${id}`) {
     history.replaceState(null, "", here({ currency }));
   }
-  const showsPayouts = query.get("show") === "payouts";
+  const shown = LISTS.find((list) => list.name === query.get("show"));
   const page = url`#/sellers/${id}`;
   const views = Object.fromEntries(
     balances.map((each) => [`${each.currency} statement`, page + search({ currency: each.currency })]),
@@ -186,15 +187,15 @@ export async function sellerPage(place) {
         figure(
           `Payable in ${each.currency}`,
           money(each.payable, each.currency),
-          `${money(each.in_transit, each.currency)} on its way to the bank`,
+          `${money(each.pending, each.currency)} pending · ${money(each.in_transit, each.currency)} on its way to the bank`,
           each.payable < 0 ? "warn" : "plain",
         ),
       ),
     ),
-    tabs(showsPayouts ? "Payouts" : `${currency} statement`, {
+    tabs(shown?.label ?? `${currency} statement`, {
       ...views,
-      Payouts: page + search({ currency, show: "payouts" }),
+      ...Object.fromEntries(LISTS.map(({ name, label }) => [label, page + search({ currency, show: name })])),
     }),
-    await (showsPayouts ? payouts(place) : statement(place, currency)),
+    await (shown ? shown.show(place) : statement(place, currency)),
   ];
 }

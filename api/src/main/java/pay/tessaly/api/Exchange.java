@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
@@ -151,6 +152,13 @@ public final class Exchange {
 
     public boolean isAnswered() {
         return answered;
+    }
+
+    /** Refuses a request that a node of an earlier release couldn't take part in, while there may be one. */
+    public void requireLevel(FeatureLevel level) {
+        if (!placement().featureLevel().atLeast(level)) {
+            throw Problem.unavailable("this needs every node to run release " + level.release() + " or later");
+        }
     }
 
     /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */

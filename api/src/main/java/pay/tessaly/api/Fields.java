@@ -58,6 +58,15 @@ public final class Fields {
         return value.stringValue();
     }
 
+    /** False if it is left out. */
+    public boolean flag(String name) {
+        JsonNode value = object.path(name);
+        if (!value.isBoolean() && !value.isMissingNode()) {
+            throw invalid(name, "must be true or false");
+        }
+        return value.asBoolean(false);
+    }
+
     public String id(String name) {
         String text = text(name);
         return Ids.isValid(text) ? text : Valid.id(prefix + name, text);

@@ -1,10 +1,12 @@
 package pay.tessaly.api;
 
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.journal.Split;
@@ -45,6 +47,7 @@ public final class Views {
         for (int i = 0; i < order.legs().size(); i++) {
             Order.Leg leg = order.legs().get(i);
             split(leg.split(), json.writeStartObject().writeStringProperty("seller", leg.seller()));
+            payable(order.deferral(i), json);
             json.writeStringProperty("status", legStatus(checkout, i)).writeEndObject();
         }
         json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
@@ -53,6 +56,14 @@ public final class Views {
         }
         if (checkout.isFinal()) {
             json.writeStringProperty("finished_at", Json.time(checkout.changedAtMs()));
+        }
+    }
+
+    private static void payable(@Nullable Deferral deferral, JsonGenerator json) {
+        if (deferral != null && deferral.hasTime()) {
+            json.writeStringProperty("payable_at", Json.time(deferral.payableAtMs()));
+        } else if (deferral != null) {
+            json.writeBooleanProperty("payable_on_release", true);
         }
     }
 

@@ -24,6 +24,7 @@ import pay.tessaly.cli.operate.StuckCommands;
 import pay.tessaly.cli.payments.BalanceCommand;
 import pay.tessaly.cli.payments.CheckoutCommands;
 import pay.tessaly.cli.payments.EventsCommand;
+import pay.tessaly.cli.payments.FundsCommands;
 import pay.tessaly.cli.payments.PayoutCommands;
 import pay.tessaly.cli.payments.WebhooksCommand;
 import pay.tessaly.cli.sandbox.SandboxCommands;
@@ -45,6 +46,7 @@ final class Commands {
                     "Payments",
                     CheckoutCommands.class,
                     BalanceCommand.class,
+                    FundsCommands.class,
                     PayoutCommands.class,
                     EventsCommand.class,
                     WebhooksCommand.class),

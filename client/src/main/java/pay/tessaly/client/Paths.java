@@ -12,6 +12,10 @@ public final class Paths {
         return path("/v1/checkouts/{}", id);
     }
 
+    public static String leg(String checkout, String seller) {
+        return path("/v1/checkouts/{}/legs/{}", checkout, seller);
+    }
+
     public static String refund(String checkout, String id) {
         return path("/v1/checkouts/{}/refunds/{}", checkout, id);
     }

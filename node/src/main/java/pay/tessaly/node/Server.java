@@ -124,7 +124,8 @@ public final class Server {
                         settlements,
                         feedSorter,
                         meters.of(reactor)),
-                new EventsExtension(reactor, shard, archive, config.seal(), receivers, EventViews::forWebhook));
+                new EventsExtension(
+                        reactor, shard, archive, config.seal(), receivers, EventViews::forWebhook, meters.of(reactor)));
     }
 
     private List<HttpGateway.Endpoint> endpointsOf(Reactor reactor) {

@@ -2,6 +2,7 @@ package pay.tessaly.api.events;
 
 import java.util.function.BiConsumer;
 import pay.tessaly.api.Views;
+import pay.tessaly.api.finance.PendingRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.backoffice.events.Event;
@@ -11,6 +12,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Stored;
@@ -66,6 +68,10 @@ public final class EventViews {
                         found.isOpen() ? "break.opened" : "break.resolved",
                         found.id() + ' ' + found.foundAtMs() + ' ' + found.version(),
                         json -> BreakRoutes.view(found, json));
+            }
+            case Stored.RELEASED_FUNDS -> {
+                Funds funds = Funds.read(in);
+                yield new Event.View("funds.released", key, json -> PendingRoutes.view(funds, json));
             }
             default -> throw MalformedException.unknown("event", event.kind());
         };

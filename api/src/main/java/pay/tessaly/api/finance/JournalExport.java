@@ -10,6 +10,7 @@ import pay.tessaly.api.Target;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.JournalPage;
@@ -17,10 +18,11 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.statement.Span;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.ByteArrayBuilder;
 
-/** One page of the whole journal. */
+/** One page of the journal, or of a period of it. */
 public final class JournalExport {
     private static final int MAX_LIMIT = 10_000;
     private static final int DEFAULT_LIMIT = 100;
@@ -36,10 +38,12 @@ public final class JournalExport {
 
     private record Found(int ledgerShard, JournalPage.Row row) {}
 
-    private static final class Entries implements FeedPager.Feed<Found> {
+    private record Entries(Span timesMs) implements FeedPager.Feed<Found> {
         @Override
         public Encodable query(long position, int limit) {
-            return new Query.JournalFrom(position, limit);
+            return timesMs.equals(JournalPage.ALL_TIMES)
+                    ? new Query.JournalFrom(position, limit)
+                    : new Query.JournalBetween(timesMs, position, limit);
         }
 
         @Override
@@ -77,14 +81,41 @@ public final class JournalExport {
         Target target = exchange.target();
         int parts = target.whole("parts", 1, MAX_LIMIT, 1);
         int part = target.whole("part", 0, parts - 1, 0);
-        int limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        boolean csv = Ledgers.isSecond(target, "format", "json", "csv");
+        int limit = target.whole("limit", 1, csv ? Ledgers.MAX_LIMIT : MAX_LIMIT, DEFAULT_LIMIT);
         List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
-        new FeedPager<>(exchange, new Entries(), shards, index -> index % parts == part, limit)
-                .read(page -> new JournalExport(exchange, pauses, page).show());
+        Span timesMs = Times.period(target);
+        if (!timesMs.equals(JournalPage.ALL_TIMES)) {
+            exchange.requireLevel(FeatureLevel.V0_3);
+        }
+        var pager = new FeedPager<>(exchange, new Entries(timesMs), shards, index -> index % parts == part, limit);
+        PeriodClose.await(
+                exchange,
+                shards.stream().filter(shard -> shard.index() % parts == part).toList(),
+                timesMs.to(),
+                closed -> pager.read(page -> {
+                    if (csv) {
+                        showCsv(exchange, page);
+                    } else {
+                        new JournalExport(exchange, pauses, page).show(closed);
+                    }
+                }));
     }
 
-    private void show() {
-        writeSome(Json.MAPPER.createGenerator(body).writeStartObject().writeArrayPropertyStart("entries"));
+    /** The pages, one after another, make one file: only the first has the column names. */
+    private static void showCsv(Exchange exchange, FeedPager.Page<Found> page) {
+        String after = exchange.target().parameter("after");
+        StringBuilder rows = new StringBuilder(after == null || after.isEmpty() ? JournalCsv.COLUMNS : "");
+        page.items().forEach(each -> JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), rows));
+        exchange.respond(Csv.page(rows, page.more() ? page.next().text(exchange.placement()) : ""));
+    }
+
+    private void show(boolean closed) {
+        JsonGenerator json = Json.MAPPER.createGenerator(body).writeStartObject();
+        if (closed) {
+            json.writeBooleanProperty("closed", true);
+        }
+        writeSome(json.writeArrayPropertyStart("entries"));
     }
 
     private void writeSome(JsonGenerator json) {

@@ -6,6 +6,8 @@ import java.util.function.Function;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Target;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
@@ -63,6 +65,15 @@ final class Ledgers {
             throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
         }
         return reason;
+    }
+
+    /** Whether a parameter with two values has the second. */
+    static boolean isSecond(Target target, String name, String usual, String second) {
+        String value = target.parameter(name);
+        if (value != null && !value.equals(usual) && !value.equals(second)) {
+            throw Problem.invalid(name, "must be " + usual + " or " + second);
+        }
+        return second.equals(value);
     }
 
     static int limit(Exchange exchange) {

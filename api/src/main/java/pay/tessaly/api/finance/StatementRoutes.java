@@ -3,7 +3,6 @@ package pay.tessaly.api.finance;
 import java.util.List;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Target;
@@ -47,15 +46,8 @@ public final class StatementRoutes {
     private static void statement(Exchange exchange) {
         Target target = exchange.target();
         String seller = exchange.id(3, "seller");
-        String from = target.parameter("from");
-        String to = target.parameter("to");
-        Span timesMs = new Span(
-                from == null ? Long.MIN_VALUE : Times.startMs("from", from),
-                to == null ? Long.MAX_VALUE : Times.endMs("to", to));
-        if (timesMs.to() <= timesMs.from()) {
-            throw Problem.invalid("to", "must be after from");
-        }
-        boolean csv = isSecond(target, "format", "json", "csv");
+        Span timesMs = Times.period(target);
+        boolean csv = Ledgers.isSecond(target, "format", "json", "csv");
         long[] spans = Cursor.ofPage(exchange, 4).positions();
         var query = new LedgerQuery.StatementPage(
                 seller,
@@ -64,7 +56,7 @@ public final class StatementRoutes {
                 new Span(spans[0], spans[1]),
                 new Span(spans[2], spans[3]),
                 Ledgers.limit(exchange),
-                isSecond(target, "order", "oldest", "newest"));
+                Ledgers.isSecond(target, "order", "oldest", "newest"));
         PeriodClose.await(
                 exchange,
                 List.of(Ledgers.of(exchange, seller)),
@@ -82,14 +74,6 @@ public final class StatementRoutes {
                         exchange.json(200, view::json);
                     }
                 }));
-    }
-
-    private static boolean isSecond(Target target, String name, String usual, String second) {
-        String value = target.parameter(name);
-        if (value != null && !value.equals(usual) && !value.equals(second)) {
-            throw Problem.invalid(name, "must be " + usual + " or " + second);
-        }
-        return second.equals(value);
     }
 
     private static void payouts(Exchange exchange) {

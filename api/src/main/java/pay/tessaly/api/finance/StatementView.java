@@ -1,8 +1,9 @@
 package pay.tessaly.api.finance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static pay.tessaly.api.finance.Csv.text;
 import static pay.tessaly.money.journal.Account.IN_TRANSIT;
 import static pay.tessaly.money.journal.Account.PAYABLE;
+import static pay.tessaly.money.journal.Account.PENDING;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
@@ -25,16 +25,16 @@ import tools.jackson.core.JsonGenerator;
 /** A page of a statement, as JSON or CSV. */
 record StatementView(
         Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page, boolean closed) {
-    private static final String CSV_TYPE = "text/csv; charset=utf-8";
     private static final String COLUMNS = "posted_at,entry,kind,checkout,reference,gateway_operation,reason,"
-            + "currency,amount,fee,tax,payable_change,payable,in_transit\r\n";
+            + "currency,amount,fee,tax,payable_change,payable,in_transit,pending\r\n";
 
     /** An entry, with what it did to the payable balance, and the totals after it. */
     private record Line(PlacedEntry placed, BigInteger change, Totals after) {}
 
     static void balances(Totals totals, JsonGenerator json) {
         json.writeNumberProperty("payable", totals.balance(PAYABLE))
-                .writeNumberProperty("in_transit", totals.balance(IN_TRANSIT));
+                .writeNumberProperty("in_transit", totals.balance(IN_TRANSIT))
+                .writeNumberProperty("pending", totals.balance(PENDING));
     }
 
     void json(JsonGenerator json) {
@@ -67,12 +67,7 @@ record StatementView(
         if (next.isEmpty()) {
             csv.append(balanceRow(query.newestFirst()));
         }
-        return new Response(
-                200,
-                next.isEmpty()
-                        ? Headers.of("content-type", CSV_TYPE)
-                        : Headers.of("content-type", CSV_TYPE, "next-cursor", next),
-                csv.toString().getBytes(UTF_8));
+        return Csv.page(csv, next);
     }
 
     private String balanceRow(boolean opening) {
@@ -101,15 +96,8 @@ record StatementView(
     }
 
     private static String endOfRow(Totals totals) {
-        return "," + totals.balance(PAYABLE) + ',' + totals.balance(IN_TRANSIT) + "\r\n";
-    }
-
-    /** A spreadsheet would run text such as {@code =A1} and turn {@code 007} into 7, unless an apostrophe leads. */
-    static String text(String value) {
-        if (value.isEmpty()) {
-            return value;
-        }
-        return (Character.isLetter(value.codePointAt(0)) ? "\"" : "\"'") + value.replace("\"", "\"\"") + '"';
+        return "," + totals.balance(PAYABLE) + ',' + totals.balance(IN_TRANSIT) + ',' + totals.balance(PENDING)
+                + "\r\n";
     }
 
     private List<Line> lines() {

@@ -5,6 +5,8 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Target;
+import pay.tessaly.money.statement.Span;
 
 /** Dates and times in requests. A date is a day in UTC. */
 public final class Times {
@@ -18,8 +20,20 @@ public final class Times {
         return LocalDate.parse(text).toEpochDay();
     }
 
+    /** The period between the request's {@code from} and {@code to}. Either may be left out. */
+    static Span period(Target target) {
+        String from = target.parameter("from");
+        String to = target.parameter("to");
+        Span timesMs = new Span(
+                from == null ? Long.MIN_VALUE : startMs("from", from), to == null ? Long.MAX_VALUE : endMs("to", to));
+        if (timesMs.to() <= timesMs.from()) {
+            throw Problem.invalid("to", "must be after from");
+        }
+        return timesMs;
+    }
+
     /** A time, or the start of a day. */
-    static long startMs(String field, String text) {
+    public static long startMs(String field, String text) {
         return parse(field, text, 0);
     }
 

@@ -23,7 +23,8 @@ import pay.tessaly.money.saga.Saga;
 public final class PaymentRoutes {
     private static final Set<String> ORDER_FIELDS =
             Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture");
-    private static final Set<String> LEG_FIELDS = Set.of("seller", "amount", "fee", "tax");
+    private static final Set<String> LEG_FIELDS =
+            Set.of("seller", "amount", "fee", "tax", PayableFields.AT, PayableFields.ON_RELEASE);
     private static final String CHECKOUT = "/v1/checkouts/{id}";
     private static final String REFUND = "/v1/checkouts/{checkout}/refunds/{id}";
     private static final String PAYOUT = "/v1/sellers/{seller}/payouts/{id}";
@@ -59,7 +60,9 @@ public final class PaymentRoutes {
     private static void submit(Exchange exchange) {
         SagaCall<Checkout> call = checkout(exchange);
         call.requireRoom();
-        call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order(exchange.body(ORDER_FIELDS))));
+        Order order = order(exchange.body(ORDER_FIELDS));
+        exchange.requireLevel(order.since());
+        call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order));
     }
 
     private static Order order(Fields body) {
@@ -67,18 +70,18 @@ public final class PaymentRoutes {
         if (!capture.equals("automatic") && !capture.equals("manual")) {
             throw body.invalid("capture", "must be automatic or manual");
         }
-        return new Order(
-                body.id("shopper"),
-                body.currency("currency"),
-                Valid.paymentMethod("payment_method", body.text("payment_method")),
-                (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S),
-                capture.equals("manual"),
-                legs(body));
+        String shopper = body.id("shopper");
+        String currency = body.currency("currency");
+        String paymentMethod = Valid.paymentMethod("payment_method", body.text("payment_method"));
+        int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
+        List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LEG_FIELDS);
+        return new Order(shopper, currency, paymentMethod, timeoutS, capture.equals("manual"), legs(legs))
+                .withDeferrals(PayableFields.of(legs));
     }
 
-    private static List<Order.Leg> legs(Fields body) {
+    private static List<Order.Leg> legs(List<Fields> asked) {
         List<Order.Leg> legs = new ArrayList<>();
-        for (Fields leg : body.objects("legs", Order.MAX_LEGS, LEG_FIELDS)) {
+        for (Fields leg : asked) {
             String seller = leg.id("seller");
             long amount = leg.amount("amount");
             long fee = leg.whole("fee", 0, Split.MAX_AMOUNT, 0);

@@ -27,13 +27,42 @@ calls:
   GET /v1/journal:
     operationId: readJournal
     summary: Every entry, exactly once, and each seller's in order
-    description: '`next` is valid at any node, and also when `more` is false.'
+    description: >-
+      `next` is valid at any node, and also when `more` is false. Send the same period with each page. CSV has a row for
+      each posting, and names the next page in the header `next-cursor` while there is more.
     query: [after]
     parameters:
-      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      - {name: from, in: query, description: 'The first UTC day, or a time.', schema: {type: string}}
+      - {name: to, in: query, description: 'The last UTC day, or a time to stop before.', schema: {type: string}}
+      - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+      - {name: limit, in: query, description: 'At most 1,000 for CSV.', schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       - {name: parts, in: query, description: How many readers share the journal., schema: {type: integer, minimum: 1}}
       - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}
-    answers: {200: JournalPage}
+    answers: {200: [JournalPage, text/csv]}
+  POST /v1/checkouts/{id}/legs/{seller}/release:
+    operationId: releaseFunds
+    summary: Make a leg's pending funds payable now
+    description: It can be repeated. A leg that has no sale, or was never deferred, gets 409.
+    answers: {200: Funds}
+  GET /v1/checkouts/{id}/legs/{seller}/funds:
+    operationId: getFunds
+    summary: What is pending of a deferred leg, or what was released
+    description: The leg has funds once its sale is posted.
+    answers: {200: Funds}
+  GET /v1/sellers/{seller}/pending-funds:
+    operationId: listPendingFunds
+    summary: A seller's legs that have something pending, newest first
+    description: A page may be short or empty while there is more.
+    query: [after, limit]
+    answers: {200: FundsPage}
+  GET /v1/debts:
+    operationId: listDebts
+    summary: The sellers whose payable balance is below zero
+    description: A page may be short or empty while there is more.
+    query: [after, limit]
+    parameters:
+      - {name: currency, in: query, description: By default all., schema: {$ref: Currency}}
+    answers: {200: DebtPage}
   GET /v1/trial-balance:
     operationId: getTrialBalance
     summary: The sums of all postings
@@ -83,11 +112,48 @@ schemas:
       balance: {$ref: Total}
   SellerBalance:
     type: object
-    required: [payable, in_transit]
+    required: [payable, in_transit, pending]
     properties:
       currency: {$ref: Currency}
       payable: {$ref: Total}
       in_transit: {$ref: Total}
+      pending: {$ref: Total}
+  Funds:
+    type: object
+    required: [checkout, seller, status, currency, amount, created_at]
+    properties:
+      checkout: {$ref: Id}
+      seller: {$ref: Id}
+      status: {type: string, enum: [pending, released]}
+      currency: {$ref: Currency}
+      amount: {$ref: Part}
+      payable_at: {$ref: Time}
+      created_at: {$ref: Time}
+      released_at: {$ref: Time}
+      released_by: {type: string, enum: [time, call]}
+  FundsPage:
+    type: object
+    required: [funds, more]
+    properties:
+      funds: {type: array, items: {$ref: Funds}}
+      more: {type: boolean}
+      next: {type: string}
+  Debt:
+    type: object
+    required: [seller, currency, owed, pending]
+    description: The seller's pending funds will go towards what they owe as they are released.
+    properties:
+      seller: {$ref: Id}
+      currency: {$ref: Currency}
+      owed: {$ref: Total}
+      pending: {$ref: Total}
+  DebtPage:
+    type: object
+    required: [debts, more]
+    properties:
+      debts: {type: array, items: {$ref: Debt}}
+      more: {type: boolean}
+      next: {type: string}
   SellerBalances:
     type: object
     required: [seller, balances]
@@ -148,6 +214,7 @@ schemas:
     type: object
     required: [entries, next, more]
     properties:
+      closed: {type: boolean, description: "Present if the period has ended, so that no entry can be added to it."}
       entries: {type: array, items: {$ref: Entry}}
       next: {type: string}
       more: {type: boolean}

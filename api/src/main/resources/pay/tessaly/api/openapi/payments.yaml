@@ -76,6 +76,8 @@ schemas:
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
+      payable_at: {type: string, format: date-time, description: "The seller's share is pending until this time, or an earlier release."}
+      payable_on_release: {type: boolean, description: "The seller's share is pending until it is released."}
   CheckoutStatus:
     type: string
     enum: [pending, authorized, completed, compensating, compensated]
@@ -108,6 +110,8 @@ schemas:
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
+      payable_at: {$ref: Time}
+      payable_on_release: {type: boolean}
       status: {type: string, enum: [pending, captured, declined, canceled, reversed]}
   RefundRequest:
     type: object

@@ -54,6 +54,7 @@ public final class Delivery {
     private final Function<Event, Event.View> views;
     private final DeliveryWindow window;
     private final Backlog backlog;
+    private final DeliveryLag lag = new DeliveryLag();
     private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
     /** The positions of the events that are unsent or in flight. */
     private final Set<Long> open = new TreeSet<>();
@@ -212,6 +213,15 @@ public final class Delivery {
         Backlog owed = backlog.copy();
         open.forEach(owed::add);
         return new DeliveryPosition(next, owed);
+    }
+
+    /** Called about once a second. */
+    void sampleLag() {
+        lag.note(loop.nowMs(), archive.end(), position().acknowledged());
+    }
+
+    long lagMs() {
+        return lag.lagMs(loop.nowMs());
     }
 
     Status status() {

@@ -31,7 +31,8 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             "fee.booked",
             "bank_transfer.booked",
             "break.opened",
-            "break.resolved");
+            "break.resolved",
+            "funds.released");
 
     /** @param subject with the type, it names the event, also after a restore */
     public record View(String type, String subject, Consumer<JsonGenerator> data) {
@@ -50,7 +51,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     /** Null for a record that is no event. A returned payout shows as the payout, and not as its late fact too. */
     static @Nullable Event of(Archive.Item item) {
         boolean isEvent = switch (item.kind()) {
-            case Stored.CHECKOUT, Stored.REFUND, Stored.PAYOUT, Stored.BREAK -> true;
+            case Stored.CHECKOUT, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS -> true;
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

@@ -19,6 +19,8 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.Reply;
@@ -35,6 +37,7 @@ public final class EventsExtension implements StateMachineExtension {
     final Receiver.Factory receivers;
     final Function<Event, Event.View> views;
     private final Shard shard;
+    private final Meters meters;
     private final Map<String, DeliveryPosition> positions = new TreeMap<>();
     private FeatureLevel level = FeatureLevel.V0_2;
 
@@ -44,7 +47,9 @@ public final class EventsExtension implements StateMachineExtension {
             Archive archive,
             Seal seal,
             Receiver.Factory receivers,
-            Function<Event, Event.View> views) {
+            Function<Event, Event.View> views,
+            Meters meters) {
+        this.meters = meters;
         this.views = views;
         this.reactor = reactor;
         this.shard = shard;
@@ -99,12 +104,15 @@ public final class EventsExtension implements StateMachineExtension {
         private final EventsExtension extension;
         private final Leader leader;
         private final Map<String, Delivery> deliveries = new TreeMap<>();
+        private final Runnable stopMeasuring;
         private Map<String, String> settings = Map.of();
         private long commitDueMs = Long.MIN_VALUE;
 
         Dispatch(EventsExtension extension, Leader leader) {
             this.extension = extension;
             this.leader = leader;
+            stopMeasuring = extension.meters.watch(readings ->
+                    deliveries.forEach((name, delivery) -> readings.add(Metric.WEBHOOK_LAG, delivery.lagMs(), name)));
         }
 
         @Override
@@ -117,6 +125,7 @@ public final class EventsExtension implements StateMachineExtension {
             long nowMs = extension.reactor.loop().nowMs();
             if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
                 commitDueMs = nowMs + COMMIT_MS;
+                deliveries.values().forEach(Delivery::sampleLag);
                 Map<String, DeliveryPosition> reached = new TreeMap<>();
                 deliveries.forEach((name, delivery) -> reached.put(name, delivery.position()));
                 Encodable command = out -> extension.write(reached, out);
@@ -182,6 +191,7 @@ public final class EventsExtension implements StateMachineExtension {
         @Override
         public void end() {
             deliveries.values().forEach(Delivery::end);
+            stopMeasuring.run();
         }
     }
 }

@@ -1,11 +1,14 @@
 package pay.tessaly.cli.finance;
 
+import static java.util.stream.Collectors.joining;
 import static pay.tessaly.cli.remote.Output.OUT;
 import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Money;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.client.Reply;
@@ -15,7 +18,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "ledger", description = "Statements, the trial balance, adjustments and tax remittances.")
+@Command(
+        name = "ledger",
+        description = "Statements, the journal, the trial balance, debts, adjustments and tax remittances.")
 public final class LedgerCommands extends RemoteCommand {
     private static final String SELLER = "The seller's id.";
     private static final String ID = "An id that you choose.";
@@ -53,12 +58,48 @@ public final class LedgerCommands extends RemoteCommand {
                 "payout",
                 "payable_change",
                 "balance/payable",
+                "balance/pending",
                 "balance/in_transit");
         if (page.path("next").asString("").isEmpty()) {
             OUT.printf(
                     "Payable opened at %s and closed at %s.%n",
                     page.at("/opening/payable"), page.at("/closing/payable"));
         }
+    }
+
+    @Command(
+            description = "Print the journal's entries of a period, one JSON object a line.",
+            footer = {"", "Example: tpay ledger export --from 2027-01-01 --to 2027-01-31 --csv >january.csv"})
+    void export(
+            @Option(names = "--from", paramLabel = "DATE", description = "The first UTC day, or a time.") @Nullable
+                    String from,
+            @Option(names = "--to", paramLabel = "DATE", description = "The last UTC day, or a time to stop before.")
+                    @Nullable
+                    String to,
+            @Option(names = "--csv", description = "Print one CSV file instead, with a row for each posting.")
+                    boolean csv)
+            throws InterruptedException {
+        Consumer<Reply> print = csv
+                ? page -> OUT.print(page.text())
+                : page -> OUT.print(page.json()
+                        .path("entries")
+                        .valueStream()
+                        .map(entry -> entry + "\n")
+                        .collect(joining()));
+        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json"), page -> {
+            print.accept(page);
+            if (OUT.checkError()) {
+                throw new CommandFailure("the export is incomplete, since its output can't be written");
+            }
+        });
+    }
+
+    @Command(description = "The sellers whose payable balance is below zero.")
+    void debts(
+            @Option(names = "--currency", paramLabel = "CODE", description = "Only those in this currency.") @Nullable
+                    String currency)
+            throws InterruptedException {
+        printAll("/v1/debts", fields("currency", currency), "debts");
     }
 
     @Command(name = "trial-balance", description = "Debits and credits for each class of account.")

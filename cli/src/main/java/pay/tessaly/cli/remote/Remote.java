@@ -78,8 +78,9 @@ public record Remote(Connection connection) {
         while (true) {
             Reply page = send("GET", path + query(paged), "");
             each.accept(page);
-            String cursor = page.json().path("next").asString(page.header("next-cursor"));
-            if (cursor.isEmpty()) {
+            JsonNode json = page.json();
+            String cursor = json.path("next").asString(page.header("next-cursor"));
+            if (cursor.isEmpty() || !json.path("more").asBoolean(true)) {
                 return;
             }
             paged.put("after", cursor);

@@ -17,16 +17,21 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.statement.Span;
 
 /** The leader of a ledger shard. It also answers for balances and the journal. */
 public final class LedgerLeader extends SagaLeader {
     private final Ledger ledger;
     private final LedgerDuties duties;
+    private final TimedReleases releases;
+    private final Runnable stopMeasuring;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
         super(context, leader, ledger);
         this.ledger = ledger;
         duties = backOffice.start(leader, this::takeSpareForRun);
+        releases = new TimedReleases(context.reactor(), leader, ledger.pending());
+        stopMeasuring = context.scheduler().meters().watch(releases::measure);
     }
 
     private int takeSpareForRun(int wanted) {
@@ -37,12 +42,14 @@ public final class LedgerLeader extends SagaLeader {
     public void tick() {
         super.tick();
         duties.tick();
+        releases.tick();
     }
 
     @Override
     public void end() {
         super.end();
         duties.end();
+        stopMeasuring.run();
     }
 
     @Override
@@ -60,6 +67,10 @@ public final class LedgerLeader extends SagaLeader {
             case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
                 isReplaying() ? null : refusal(Saga.key(payOut.seller(), payOut.id()));
+            case LedgerCommand.Release _ ->
+                releases.isStandingBy()
+                        ? Answer.unavailable("the cluster was restored, and waits for `tpay promote`")
+                        : null;
             default -> null;
         };
     }
@@ -74,6 +85,12 @@ public final class LedgerLeader extends SagaLeader {
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.archive(), position, limit);
+            case Query.JournalBetween(Span timesMs, long position, int limit) ->
+                JournalPage.scan(
+                        context.archive(),
+                        position == 0 ? journal.positionBefore(timesMs.from()) : position,
+                        timesMs,
+                        limit);
             case Query.Inspect(InspectionQuery.StuckTransfers asked) ->
                 OpenTransfer.answer(
                         asked,

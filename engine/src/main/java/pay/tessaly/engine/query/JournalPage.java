@@ -8,6 +8,7 @@ import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.statement.Span;
 
 /**
  * A run of one ledger shard's journal.
@@ -16,6 +17,11 @@ import pay.tessaly.money.saga.Verdict;
  * @param more whether the journal had more when this was read
  */
 public record JournalPage(List<Row> rows, long next, boolean more) {
+    public static final Span ALL_TIMES = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    /** Entries before the period that one read passes over. Only a day that release 0.2 wrote has so many with no mark. */
+    private static final int MAX_PASSED = 20_000;
+
     public record Row(long position, byte[] entry) {
         public PostedEntry posted() {
             return PostedEntry.read(new Decoder(entry));
@@ -23,24 +29,38 @@ public record JournalPage(List<Row> rows, long next, boolean more) {
     }
 
     public static Reply scan(Archive archive, long from, int limit) {
+        return scan(archive, from, ALL_TIMES, limit);
+    }
+
+    /** Times never go back, so the period ends at the first later entry. */
+    public static Reply scan(Archive archive, long from, Span timesMs, int limit) {
         List<Row> rows = new ArrayList<>();
         long[] next = {from};
+        int[] passed = {0};
+        boolean[] more = {false};
         boolean valid = archive.scan(from, item -> {
             if (item.kind() == Stored.JOURNAL_ENTRY) {
-                if (rows.size() == limit) {
+                byte[] entry = item.value().rest();
+                long postedAtMs = PostedEntry.timeIn(entry);
+                if (postedAtMs >= timesMs.to()) {
                     return false;
                 }
-                rows.add(new Row(item.position(), item.value().rest()));
+                more[0] = postedAtMs < timesMs.from() ? ++passed[0] > MAX_PASSED : rows.size() == limit;
+                if (more[0]) {
+                    return false;
+                }
+                if (postedAtMs >= timesMs.from()) {
+                    rows.add(new Row(item.position(), entry));
+                }
             }
             next[0] = item.next();
             return true;
         });
-        boolean more = rows.size() == limit && next[0] < archive.end();
         return valid
                 ? Reply.of(out -> out.list(
                                 rows, (row, to) -> to.number(row.position).bytes(row.entry))
                         .number(next[0])
-                        .flag(more))
+                        .flag(more[0]))
                 : Verdict.BAD_CURSOR;
     }
 

@@ -12,6 +12,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
+import pay.tessaly.money.statement.Span;
 
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
 public sealed interface Query extends Encodable {
@@ -47,6 +48,9 @@ public sealed interface Query extends Encodable {
 
     record JournalFrom(long position, int limit) implements Query {}
 
+    /** Like {@link JournalFrom}, for the entries of a period. Position 0 stands for the period's start. */
+    record JournalBetween(Span timesMs, long position, int limit) implements Query {}
+
     /** Tells the leader which trace a saga belongs to, for its log. */
     record Trace(String key, String traceId) implements Query {}
 
@@ -73,6 +77,10 @@ public sealed interface Query extends Encodable {
             case Cut(BarrierQuery query) -> query.write(out.number(41));
             case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
             case Settle(ManualSettlement asked) -> asked.write(out.number(51));
+            case JournalBetween(Span timesMs, long position, int limit) -> {
+                timesMs.write(out.number(30));
+                out.number(position).number(limit);
+            }
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -89,6 +97,7 @@ public sealed interface Query extends Encodable {
             case 20 -> new OfLedger(LedgerQuery.read(in));
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
+            case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
             case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
             case 41 -> new Cut(BarrierQuery.read(in));

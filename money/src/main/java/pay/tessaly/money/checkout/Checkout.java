@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -179,7 +180,7 @@ public final class Checkout implements Saga {
     }
 
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
-    boolean isSold(int leg, FeatureLevel level) {
+    public boolean isSold(int leg, FeatureLevel level) {
         return steps.capture(leg).hasSucceeded()
                 && (phase == Phase.COMPLETED || (phase == Phase.POSTING && level.atLeast(FeatureLevel.V0_3)));
     }
@@ -309,7 +310,8 @@ public final class Checkout implements Saga {
         Split split =
                 step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
         unposted++;
-        context.post(new Entry(kind, sold.seller(), order.currency(), split, id, "", step.operation()), this);
+        Deferral deferral = kind == EntryKind.SALE ? order.deferral(leg) : null;
+        context.post(new Entry(kind, sold.seller(), order.currency(), split, id, "", step.operation(), deferral), this);
     }
 
     @Override

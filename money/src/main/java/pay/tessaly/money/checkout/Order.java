@@ -1,12 +1,16 @@
 package pay.tessaly.money.checkout;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Split;
 
 /**
@@ -21,10 +25,17 @@ public final class Order implements Encodable {
     private static final int MANUAL_CAPTURE = 1;
 
     private static final int HAS_METADATA = 4;
+    private static final int HAS_DEFERRALS = 8;
 
     public record Leg(String seller, Split split) {}
 
-    private record Details(String shopper, String currency, String paymentMethod, List<Leg> legs, Metadata metadata) {}
+    private record Details(
+            String shopper,
+            String currency,
+            String paymentMethod,
+            List<Leg> legs,
+            Metadata metadata,
+            Map<String, Deferral> deferrals) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -72,6 +83,9 @@ public final class Order implements Encodable {
         if ((flags & HAS_METADATA) != 0) {
             Metadata.skip(in);
         }
+        for (int leg = 0; (flags & HAS_DEFERRALS) != 0 && leg < legCount; leg++) {
+            in.number();
+        }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
     }
 
@@ -79,8 +93,16 @@ public final class Order implements Encodable {
         return metadata.isEmpty() ? this : with(HAS_METADATA, metadata);
     }
 
+    /** @param bySeller the legs that aren't payable at once */
+    public Order withDeferrals(Map<String, Deferral> bySeller) {
+        return bySeller.isEmpty()
+                ? this
+                : with(HAS_DEFERRALS, out -> legs().forEach(leg -> Deferral.writeIfAny(bySeller.get(leg.seller), out)));
+    }
+
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
     private Order with(int flag, Encodable fields) {
+        Invariant.check(flags < flag, "an order's flags are set from the lowest up");
         Decoder in = new Decoder(bytes);
         in.skipText().skipText().skipText().count();
         Encoder out = new Encoder().raw(bytes, 0, bytes.length - in.remaining());
@@ -101,12 +123,17 @@ public final class Order implements Encodable {
     private Details details() {
         if (details == null) {
             Decoder in = new Decoder(bytes);
+            String shopper = in.text();
+            String currency = in.text();
+            String paymentMethod = in.text();
+            List<Leg> legs = readLegs(in);
             details = new Details(
-                    in.text(),
-                    in.text(),
-                    in.text(),
-                    readLegs(in),
-                    has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE);
+                    shopper,
+                    currency,
+                    paymentMethod,
+                    legs,
+                    has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
+                    has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of());
         }
         return details;
     }
@@ -115,6 +142,12 @@ public final class Order implements Encodable {
         atTimeout.count();
         atTimeout.flag();
         return atTimeout.list(from -> new Leg(from.text(), Split.read(from)));
+    }
+
+    private static Map<String, Deferral> readDeferrals(List<Leg> legs, Decoder in) {
+        Map<String, Deferral> bySeller = new HashMap<>();
+        legs.forEach(leg -> bySeller.compute(leg.seller, (_, _) -> Deferral.readIfAny(in)));
+        return bySeller;
     }
 
     @Override
@@ -150,6 +183,11 @@ public final class Order implements Encodable {
         return details().legs;
     }
 
+    /** Null if the leg is payable as soon as it is sold. */
+    public @Nullable Deferral deferral(int leg) {
+        return has(HAS_DEFERRALS) ? details().deferrals.get(legs().get(leg).seller) : null;
+    }
+
     public int legCount() {
         return legCount;
     }
@@ -179,6 +217,7 @@ public final class Order implements Encodable {
                 && timeoutS == other.timeoutS
                 && flags == other.flags
                 && metadata().equals(other.metadata())
+                && details().deferrals.equals(other.details().deferrals)
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }
 }

@@ -28,9 +28,6 @@ import pay.tessaly.money.saga.Verdict;
 public final class Sweeps implements Encodable {
     private static final int MAX_STEP_ACCOUNTS = 4000;
 
-    /** An account in the archive may cost a read of the disk, so it counts as this many. */
-    private static final int COST_OF_ARCHIVED = 10;
-
     private static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
@@ -87,7 +84,7 @@ public final class Sweeps implements Encodable {
         for (int left = MAX_STEP_ACCOUNTS;
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
             SellerAccounts next = accounts.get(sweep.progress.examined++);
-            left -= next.isInMemory() ? 1 : COST_OF_ARCHIVED;
+            left -= next.costOfReading();
             examine(sweep, next, nowMs, effects);
         }
         fileIfOver(sweep);

@@ -18,12 +18,13 @@ public enum Account {
     /** What the gateway has charged for itself. */
     GATEWAY_FEES("platform:gateway_fees"),
     /** What has moved between the gateway and the platform's own bank account. */
-    BANK("platform:bank");
+    BANK("platform:bank"),
+    /** What a seller has earned and can't be paid yet. */
+    PENDING("pending");
 
     public static final List<Account> ALL = List.of(values());
 
-    /** The accounts that each seller has come first. */
-    static final int PER_SELLER = 2;
+    static final int PER_SELLER = 3;
 
     private final String label;
 
@@ -32,7 +33,12 @@ public enum Account {
     }
 
     public boolean isPerSeller() {
-        return ordinal() < PER_SELLER;
+        return placeAmongSellers() < PER_SELLER;
+    }
+
+    /** Its place in a seller's totals, which is past their end if it is no seller's. */
+    int placeAmongSellers() {
+        return this == PENDING ? 2 : this == PAYABLE || this == IN_TRANSIT ? ordinal() : PER_SELLER;
     }
 
     public String nameFor(String seller) {

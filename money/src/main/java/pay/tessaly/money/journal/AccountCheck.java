@@ -52,8 +52,9 @@ final class AccountCheck {
             return;
         }
         int row = accounts.rowOf(entry.seller(), entry.currency());
-        SellerAccounts own =
-                row == AccountTable.ABSENT ? accounts.open(entry.seller(), entry.currency()) : accounts.get(row);
+        SellerAccounts own = accounts.withRoomFor(
+                entry,
+                row == AccountTable.ABSENT ? accounts.open(entry.seller(), entry.currency()) : accounts.get(row));
         if (posted.backBytes() != own.backBytesFrom(item.position())) {
             fault(item, "doesn't follow the entries before it");
         }

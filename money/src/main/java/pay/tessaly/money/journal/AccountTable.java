@@ -12,11 +12,11 @@ import pay.tessaly.base.HashRange;
 
 /**
  * Sellers' accounts in memory, as rows in a few large arrays. As objects they would cost a cache miss for each link, in
- * every posting, checkpoint and collection.
+ * every posting, checkpoint and collection. A page's rows have room for the pending account only once one of them needs it.
  */
 public final class AccountTable implements Encodable {
-    /** With an id as long as a UUID, and the arrays' spare room. */
-    public static final int BYTES_PER_ROW = 190;
+    /** With an id as long as a UUID, the pending account, and the arrays' spare room. */
+    public static final int BYTES_PER_ROW = 222;
 
     static final int ABSENT = -1;
 
@@ -61,9 +61,33 @@ public final class AccountTable implements Encodable {
         rows.put(hashOf(seller, currency), row);
         nameEnds.add(names.text(seller).text(currency).size());
         if (row % ROWS_PER_PAGE == 0) {
-            pages.add(new long[ROWS_PER_PAGE * SellerAccounts.WORDS]);
+            pages.add(new long[ROWS_PER_PAGE * SellerAccounts.PLAIN_WORDS]);
         }
         return view(row, seller, currency);
+    }
+
+    /** Gives a row that has room for the pending account. Earlier views of its page may be out of date. */
+    private SellerAccounts widen(SellerAccounts accounts) {
+        int row = rowOf(accounts.seller(), accounts.currency());
+        long[] page = pages.get(row / ROWS_PER_PAGE);
+        int words = wordsPerRow(page);
+        if (words < SellerAccounts.WORDS) {
+            long[] wider = new long[ROWS_PER_PAGE * SellerAccounts.WORDS];
+            for (int each = 0; each < ROWS_PER_PAGE; each++) {
+                System.arraycopy(page, each * words, wider, each * SellerAccounts.WORDS, words);
+            }
+            pages.set(row / ROWS_PER_PAGE, wider);
+        }
+        return view(row, accounts.seller(), accounts.currency());
+    }
+
+    /** The same accounts, with room for all that the entry posts to them. */
+    SellerAccounts withRoomFor(Entry entry, SellerAccounts accounts) {
+        return entry.kind().movesPendingFunds() && accounts.isInMemory() ? widen(accounts) : accounts;
+    }
+
+    static int wordsPerRow(long[] page) {
+        return page.length / ROWS_PER_PAGE;
     }
 
     SellerAccounts get(int row) {
@@ -114,8 +138,8 @@ public final class AccountTable implements Encodable {
     }
 
     private SellerAccounts view(int row, String seller, String currency) {
-        return new SellerAccounts(
-                seller, currency, pages.get(row / ROWS_PER_PAGE), row % ROWS_PER_PAGE * SellerAccounts.WORDS);
+        long[] page = pages.get(row / ROWS_PER_PAGE);
+        return new SellerAccounts(seller, currency, page, row % ROWS_PER_PAGE * wordsPerRow(page));
     }
 
     @Override
@@ -129,7 +153,8 @@ public final class AccountTable implements Encodable {
 
     void load(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
-            open(in.text(), in.text()).load(in);
+            SellerAccounts accounts = open(in.text(), in.text());
+            (SellerAccounts.hasPending(in.fork()) ? widen(accounts) : accounts).load(in);
         }
     }
 }

@@ -43,7 +43,12 @@ public final class Balances implements Encodable {
         return accounts != null ? accounts : archived.find(seller, currency);
     }
 
-    SellerAccounts findOrOpen(String seller, String currency) {
+    /** The accounts to post this entry to. */
+    SellerAccounts accountsFor(Entry entry) {
+        return inMemory.withRoomFor(entry, findOrOpen(entry.seller(), entry.currency()));
+    }
+
+    private SellerAccounts findOrOpen(String seller, String currency) {
         SellerAccounts accounts = find(seller, currency);
         if (accounts != null) {
             return accounts;

@@ -32,6 +32,12 @@ final class Days implements Encodable {
                 archive.append(Stored.DAY_TOTALS, Archive.NO_KEY, out -> totals.write(out.text(currency))));
     }
 
+    /** Where the entries of this day and later ones start. */
+    long startOf(long day) {
+        Map.Entry<Long, Long> start = starts.ceilingEntry(day);
+        return start == null ? archive.end() : start.getValue();
+    }
+
     /** @param now the totals now, which are the answer if no later day has an entry */
     Map<String, Totals> atEndOf(long day, Map<String, Totals> now) {
         Map.Entry<Long, Long> next = starts.higherEntry(day);

@@ -7,6 +7,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
 
 /**
  * One movement of money for one seller. Ids that don't apply are empty.
@@ -22,12 +23,20 @@ public record Entry(
         String checkout,
         String transfer,
         String operation,
-        @Nullable Adjustment adjustment)
+        @Nullable Note note)
         implements Encodable {
+
+    /** Stored in place of the kind, for a sale with a {@link Deferral}. It is no kind's number. */
+    private static final int DEFERRED_SALE = 120;
+
+    /** What only some entries have. */
+    public sealed interface Note extends Encodable permits Adjustment, Deferral {}
 
     public Entry {
         Invariant.check(
-                (kind == EntryKind.ADJUSTMENT) == (adjustment != null), "only an adjustment names its accounts");
+                (kind == EntryKind.ADJUSTMENT) == (note instanceof Adjustment),
+                "only an adjustment names its accounts");
+        Invariant.check(kind == EntryKind.SALE || !(note instanceof Deferral), "only a sale is deferred");
     }
 
     public Entry(
@@ -41,10 +50,28 @@ public record Entry(
         this(kind, seller, currency, split, checkout, transfer, operation, null);
     }
 
+    public @Nullable Adjustment adjustment() {
+        return note instanceof Adjustment adjustment ? adjustment : null;
+    }
+
+    public @Nullable Deferral deferral() {
+        return note instanceof Deferral deferral ? deferral : null;
+    }
+
     public List<EntryKind.Move> moves() {
-        return adjustment == null
-                ? kind.moves()
-                : List.of(new EntryKind.Move(adjustment.debit(), adjustment.credit(), EntryKind.Part.WHOLE));
+        return note instanceof Adjustment adjustment
+                ? List.of(new EntryKind.Move(adjustment.debit(), adjustment.credit(), EntryKind.Part.WHOLE))
+                : kind.moves();
+    }
+
+    /** What it adds to an account's balance. */
+    public long changeOf(Account account) {
+        long change = 0;
+        for (EntryKind.Move move : moves()) {
+            change += move.credit() == account ? move.part().of(split) : 0;
+            change -= move.debit() == account ? move.part().of(split) : 0;
+        }
+        return change;
     }
 
     public record Posting(Account account, long debit, long credit) {}
@@ -71,15 +98,21 @@ public record Entry(
 
     @Override
     public void write(Encoder out) {
-        split.write(out.choice(kind).text(seller).text(currency));
+        split.write(out.number(note instanceof Deferral ? DEFERRED_SALE : kind.ordinal())
+                .text(seller)
+                .text(currency));
         out.text(checkout).text(transfer).text(operation);
-        if (adjustment != null) {
-            adjustment.write(out);
+        if (note != null) {
+            note.write(out);
         }
     }
 
     public static Entry read(Decoder in) {
-        EntryKind kind = in.choice(EntryKind.ALL);
+        int number = in.count();
+        if (number >= EntryKind.ALL.size() && number != DEFERRED_SALE) {
+            throw MalformedException.unknown("entry kind", number);
+        }
+        EntryKind kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.ALL.get(number);
         return new Entry(
                 kind,
                 in.text(),
@@ -88,6 +121,8 @@ public record Entry(
                 in.text(),
                 in.text(),
                 in.text(),
-                kind == EntryKind.ADJUSTMENT ? Adjustment.read(in) : null);
+                kind == EntryKind.ADJUSTMENT
+                        ? Adjustment.read(in)
+                        : number == DEFERRED_SALE ? Deferral.read(in) : null);
     }
 }

@@ -62,7 +62,12 @@ public enum EntryKind {
     CLAWBACK_RELEASED(new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
     GATEWAY_FEE(new Move(Account.GATEWAY_FEES, CLEARING, Part.WHOLE)),
     TRANSFER_TO_BANK(new Move(Account.BANK, CLEARING, Part.WHOLE)),
-    TRANSFER_FROM_BANK(new Move(CLEARING, Account.BANK, Part.WHOLE));
+    TRANSFER_FROM_BANK(new Move(CLEARING, Account.BANK, Part.WHOLE)),
+    /** Follows a credit of a leg that isn't payable yet. */
+    FUNDS_DEFERRED(new Move(PAYABLE, Account.PENDING, Part.WHOLE)),
+    /** Comes before a debit of such a leg, and covers it. */
+    FUNDS_DRAWN(new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
+    FUNDS_RELEASED(new Move(Account.PENDING, PAYABLE, Part.WHOLE));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -98,6 +103,10 @@ public enum EntryKind {
     /** Whether it follows from the gateway's own record, so that no saga waits for it. */
     public boolean isFromReconciliation() {
         return compareTo(CHARGEBACK) >= 0 && compareTo(TRANSFER_FROM_BANK) <= 0;
+    }
+
+    boolean movesPendingFunds() {
+        return this == FUNDS_DEFERRED || this == FUNDS_DRAWN || this == FUNDS_RELEASED;
     }
 
     /** Such an entry's transfer is the break's id, a colon and its cause. */

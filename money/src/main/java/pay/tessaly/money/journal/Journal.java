@@ -5,6 +5,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.saga.Stored;
 
 /** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
@@ -13,6 +14,8 @@ public final class Journal implements Encodable {
     private final Chain chain = new Chain();
     private final Balances balances;
     private final Days days;
+    private final TimeMarks marks;
+    private boolean marksTimes;
     private long lastPostedAtMs;
     private long floorMs;
 
@@ -20,6 +23,12 @@ public final class Journal implements Encodable {
         balances = new Balances(archive, accountsInMemory);
         this.archive = archive;
         days = new Days(archive);
+        marks = new TimeMarks(archive);
+    }
+
+    public void upgrade(FeatureLevel level) {
+        balances.upgrade(level);
+        marksTimes = level.atLeast(FeatureLevel.V0_3);
     }
 
     /** Returns the entry's position. Times never go back, so that entries can be searched by them. */
@@ -29,7 +38,7 @@ public final class Journal implements Encodable {
             days.start(Days.of(nowMs), balances.byCurrency());
         }
         lastPostedAtMs = Math.max(lastPostedAtMs, nowMs);
-        SellerAccounts accounts = balances.findOrOpen(entry.seller(), entry.currency());
+        SellerAccounts accounts = balances.accountsFor(entry);
         long position = archive.end();
         PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
         archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
@@ -40,11 +49,19 @@ public final class Journal implements Encodable {
         if (chain.isFull()) {
             archive.append(Stored.SEAL, Archive.NO_KEY, out -> out.bytes(chain.seal()));
         }
+        if (marksTimes) {
+            marks.addIfDue(chain.entries(), lastPostedAtMs);
+        }
         if (entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty()) {
             besideSales(entry.checkout()).add(out -> out.number(position));
         }
         balances.save(accounts);
         return position;
+    }
+
+    /** A position in the archive that no entry of this time or later comes before, and that is close to the first. */
+    public long positionBefore(long timeMs) {
+        return Math.max(days.startOf(Days.of(timeMs)), marks.lastBefore(timeMs, chain.entries()));
     }
 
     /** No entry will ever be dated before this. */

@@ -91,6 +91,7 @@ public final class JournalCheck {
                 case Stored.ACCOUNT_NAMES -> item.value().list(Name::read).forEach(part::noteListed);
                 case Stored.SEAL -> checkSeal(item);
                 case Stored.DAY_TOTALS -> checkDay(item);
+                case Stored.TIME_MARK -> checkTimeMark(item);
                 default -> {}
             }
         } catch (MalformedException | IllegalStateException unreadable) {
@@ -141,6 +142,14 @@ public final class JournalCheck {
             // Every later seal differs too, and would say nothing new.
             chainBroken = true;
             fault(item, "is a seal that doesn't match the block of entries before it");
+        }
+    }
+
+    private void checkTimeMark(Archive.Item item) {
+        if (pass == 0
+                && !(item.key().equals(TimeMarks.key(chain.entries()))
+                        && item.value().number() == lastPostedAtMs)) {
+            fault(item, "is a time mark that doesn't match the entry before it");
         }
     }
 

@@ -15,6 +15,11 @@ public record PostedEntry(long postedAtMs, long backBytes, Entry entry) implemen
         entry.write(out.number(postedAtMs).number(backBytes));
     }
 
+    /** The time of an entry in its binary form. */
+    public static long timeIn(byte[] posted) {
+        return new Decoder(posted).number();
+    }
+
     public static PostedEntry read(Decoder in) {
         return new PostedEntry(in.number(), in.number(), Entry.read(in));
     }

@@ -8,8 +8,12 @@ import pay.tessaly.base.Encoder;
 public final class SellerAccounts implements Encodable {
     private static final int ENTRIES = 0;
     private static final int LAST_POSITION = 1;
+    private static final int COST_OF_ARCHIVED = 10;
     private static final int TOTALS = 2;
     static final int WORDS = TOTALS + Totals.SELLER_WORDS;
+
+    /** Of a row with no room for the pending account. */
+    static final int PLAIN_WORDS = TOTALS + Totals.PLAIN_SELLER_WORDS;
 
     private final String seller;
     private final String currency;
@@ -31,6 +35,11 @@ public final class SellerAccounts implements Encodable {
     /** Otherwise it is a copy of a record in the archive. */
     public boolean isInMemory() {
         return words.length > WORDS;
+    }
+
+    /** For pacing a walk over all accounts. One in the archive may cost a read of the disk. */
+    public int costOfReading() {
+        return isInMemory() ? 1 : COST_OF_ARCHIVED;
     }
 
     void post(Entry entry, long position) {
@@ -67,7 +76,7 @@ public final class SellerAccounts implements Encodable {
     }
 
     public Totals totals() {
-        return new Totals(words, start + TOTALS, Totals.SELLER_WORDS);
+        return new Totals(words, start + TOTALS, (isInMemory() ? AccountTable.wordsPerRow(words) : WORDS) - TOTALS);
     }
 
     public long entries() {
@@ -85,6 +94,13 @@ public final class SellerAccounts implements Encodable {
 
     void writeNumbers(Encoder out) {
         totals().write(out.number(entries()).number(lastPosition()));
+    }
+
+    /** Whether these {@link #writeNumbers numbers} have the pending account. */
+    static boolean hasPending(Decoder numbers) {
+        numbers.number();
+        numbers.number();
+        return numbers.count() > Totals.PLAIN_SELLER_WORDS;
     }
 
     /** Reads what follows the seller and the currency. */

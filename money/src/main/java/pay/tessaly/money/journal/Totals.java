@@ -14,6 +14,9 @@ public final class Totals implements Encodable {
     private static final int CREDITS = 2;
     static final int SELLER_WORDS = Account.PER_SELLER * WORDS_PER_ACCOUNT;
 
+    /** Those of a seller who has never had pending funds. */
+    static final int PLAIN_SELLER_WORDS = SELLER_WORDS - WORDS_PER_ACCOUNT;
+
     /** Later accounts are written only once they are used, so that release 0.2 can read the totals until then. */
     private static final int FIRST_LEVEL_WORDS = Account.GATEWAY_FEES.ordinal() * WORDS_PER_ACCOUNT;
 
@@ -73,8 +76,12 @@ public final class Totals implements Encodable {
         return credits(account).subtract(debits(account));
     }
 
-    private static int start(Account account) {
-        return account.ordinal() * WORDS_PER_ACCOUNT;
+    private boolean isOfSeller() {
+        return length <= SELLER_WORDS;
+    }
+
+    private int start(Account account) {
+        return (isOfSeller() ? account.placeAmongSellers() : account.ordinal()) * WORDS_PER_ACCOUNT;
     }
 
     private void add(int low, long amount) {
@@ -86,6 +93,9 @@ public final class Totals implements Encodable {
     }
 
     private BigInteger sum(int low) {
+        if (low >= length) {
+            return BigInteger.ZERO;
+        }
         return BigInteger.valueOf(words[first + low + 1])
                 .shiftLeft(LOW_BITS)
                 .add(BigInteger.valueOf(words[first + low]));
@@ -94,7 +104,8 @@ public final class Totals implements Encodable {
     @Override
     public void write(Encoder out) {
         int count = length;
-        while (count > FIRST_LEVEL_WORDS && words[first + count - 1] == 0) {
+        int least = isOfSeller() ? PLAIN_SELLER_WORDS : FIRST_LEVEL_WORDS;
+        while (count > least && words[first + count - 1] == 0) {
             count--;
         }
         out.number(count);

@@ -2,7 +2,9 @@ package pay.tessaly.money.journal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -30,18 +32,36 @@ public record Trail(Archive archive, String key) {
 
     /** Gives a list of items, and then the start of the next page. {@code from} may come from a client. */
     public Reply page(long from, int limit, Function<Decoder, Encodable> reader) {
+        return page(from, limit, limit, reader, _ -> true);
+    }
+
+    /** A page of the wanted items. It may be short, or empty, once it has looked at {@code maxRead} items. */
+    public <T extends Encodable> Reply page(
+            long from, int limit, int maxRead, Function<Decoder, T> reader, Predicate<T> wanted) {
         if (from != NONE && !isLink(from)) {
             return Verdict.BAD_CURSOR;
         }
         List<Encodable> items = new ArrayList<>();
         long position = from == NONE ? newest() : from;
-        while (position != NONE && items.size() < limit) {
+        for (int left = maxRead; left > 0 && position != NONE && items.size() < limit; left--) {
             Decoder link = archive.read(position).value();
             position = link.number();
-            items.add(reader.apply(link));
+            T item = reader.apply(link);
+            if (wanted.test(item)) {
+                items.add(item);
+            }
         }
         long next = position;
         return Reply.of(out -> out.list(items, Encodable::write).number(next));
+    }
+
+    /** Visits every item, so it is for a short trail. */
+    public void forEach(Consumer<Decoder> action) {
+        for (long position = newest(); position != NONE; ) {
+            Decoder link = archive.read(position).value();
+            position = link.number();
+            action.accept(link);
+        }
     }
 
     private long newest() {

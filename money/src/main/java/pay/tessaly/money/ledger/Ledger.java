@@ -17,6 +17,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -32,6 +33,7 @@ public final class Ledger implements SagaStateMachine {
     private final Journal journal;
     private final Sagas<Payout> payouts;
     private final Finance finance;
+    private final PendingFunds pending;
     private FeatureLevel level = FeatureLevel.V0_2;
 
     /** For each checkout shard, the number of the last outbox entry that is posted. */
@@ -59,6 +61,7 @@ public final class Ledger implements SagaStateMachine {
         journal = new Journal(archive, accountsInMemory);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
         finance = new Finance(archive, journal, key -> payouts.find(key) != null, this::startPayout);
+        pending = new PendingFunds(archive, journal);
     }
 
     @Override
@@ -73,6 +76,11 @@ public final class Ledger implements SagaStateMachine {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;
             }
+            case LedgerCommand.Release(String checkout, String seller) -> pending.release(checkout, seller, nowMs);
+            case LedgerCommand.ReleaseDue(int limit) -> {
+                pending.releaseDue(nowMs, limit);
+                yield Verdict.OK;
+            }
         };
     }
 
@@ -84,7 +92,7 @@ public final class Ledger implements SagaStateMachine {
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {
-                journal.post(entry, nowMs);
+                pending.post(entry, nowMs);
                 mark = number;
             }
         }
@@ -169,6 +177,10 @@ public final class Ledger implements SagaStateMachine {
         return Trail.named(archive, "p:" + seller);
     }
 
+    public PendingFunds pending() {
+        return pending;
+    }
+
     public Finance finance() {
         return finance;
     }
@@ -224,7 +236,7 @@ public final class Ledger implements SagaStateMachine {
     @Override
     public void upgrade(FeatureLevel next) {
         level = next;
-        journal.balances().upgrade(next);
+        journal.upgrade(next);
     }
 
     @Override
@@ -250,7 +262,7 @@ public final class Ledger implements SagaStateMachine {
         payouts.write(out);
         out.list(postedUpTo.entrySet(), (mark, to) -> to.number(mark.getKey()).number(mark.getValue()));
         if (level.atLeast(FeatureLevel.V0_3)) {
-            out.number(journal.closedBeforeMs());
+            pending.write(out.number(journal.closedBeforeMs()));
         }
     }
 
@@ -264,6 +276,7 @@ public final class Ledger implements SagaStateMachine {
         }
         if (level.atLeast(FeatureLevel.V0_3)) {
             journal.closeBefore(in.number());
+            pending.load(in);
         }
     }
 }

@@ -19,6 +19,8 @@ public sealed interface LedgerCommand extends Command {
     int TRY_PAY_OUT = 3;
     int CLOSE = 10;
     int OF_FINANCE = 20;
+    int RELEASE = 30;
+    int RELEASE_DUE = 31;
 
     record Settle(Outcome outcome) implements LedgerCommand {
         @Override
@@ -35,6 +37,17 @@ public sealed interface LedgerCommand extends Command {
     record Post(int source, long posted, long after, List<Entry> entries) implements LedgerCommand {
         public Post(int source, long after, List<Entry> entries) {
             this(source, after, after, entries);
+        }
+
+        /** Its source may be upgraded a moment before this shard, and then sends it again. */
+        @Override
+        public FeatureLevel since() {
+            for (int i = 0; i < entries.size(); i++) {
+                if (entries.get(i).deferral() != null) {
+                    return FeatureLevel.V0_3;
+                }
+            }
+            return FeatureLevel.V0_2;
         }
 
         @Override
@@ -88,6 +101,32 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    /** Makes a deferred leg's funds payable now. */
+    record Release(String checkout, String seller) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(RELEASE).text(checkout).text(seller);
+        }
+    }
+
+    /** Releases the funds whose time has come, of this many legs at most. */
+    record ReleaseDue(int limit) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(RELEASE_DUE).number(limit);
+        }
+    }
+
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
         public void write(Encoder out) {
@@ -104,6 +143,8 @@ public sealed interface LedgerCommand extends Command {
             case PAY_OUT -> PayOut.read(in);
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
             case CLOSE -> new Close(in.number());
+            case RELEASE -> new Release(in.text(), in.text());
+            case RELEASE_DUE -> new ReleaseDue(in.count());
             default -> throw MalformedException.unknown("ledger command", tag);
         };
     }

@@ -14,7 +14,7 @@ import pay.tessaly.base.Encoder;
  * Each {@value #PAGE_ENTRIES} additions are written as one sorted page, of which memory keeps only a cursor. Pages are
  * merged as they fall due and never rewritten, so deadlines may come in any order.
  */
-final class DeadlineIndex implements Encodable {
+public final class DeadlineIndex implements Encodable {
     static final int PAGE_ENTRIES = 1024;
 
     private record Deadline(long dueMs, long position) implements Encodable {
@@ -37,11 +37,11 @@ final class DeadlineIndex implements Encodable {
     private final TreeSet<Cursor> cursors =
             new TreeSet<>(Comparator.comparingLong(Cursor::dueMs).thenComparingLong(Cursor::page));
 
-    DeadlineIndex(Archive archive) {
+    public DeadlineIndex(Archive archive) {
         this.archive = archive;
     }
 
-    void add(long dueMs, long position) {
+    public void add(long dueMs, long position) {
         unpaged.add(new Deadline(dueMs, position));
         if (unpaged.size() == PAGE_ENTRIES) {
             long page = archive.append(Stored.DEADLINES, Archive.NO_KEY, out -> out.list(unpaged, Deadline::write));
@@ -51,14 +51,14 @@ final class DeadlineIndex implements Encodable {
     }
 
     /** The earliest deadline, or {@link Long#MAX_VALUE}. */
-    long nextDueMs() {
+    public long nextDueMs() {
         return Math.min(
                 unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.first().dueMs,
                 cursors.isEmpty() ? Long.MAX_VALUE : cursors.first().dueMs);
     }
 
     /** Removes up to {@code limit} positions that are due, roughly the earliest first. */
-    void takeDue(long nowMs, int limit, LongConsumer action) {
+    public void takeDue(long nowMs, int limit, LongConsumer action) {
         int left = limit;
         while (left > 0 && nextDueMs() <= nowMs) {
             if (!cursors.isEmpty() && cursors.first().dueMs == nextDueMs()) {
@@ -91,7 +91,7 @@ final class DeadlineIndex implements Encodable {
                                 to.number(cursor.dueMs).number(cursor.page).number(cursor.taken));
     }
 
-    void load(Decoder in) {
+    public void load(Decoder in) {
         unpaged.addAll(in.list(Deadline::read));
         cursors.addAll(in.list(from -> new Cursor(from.number(), from.number(), from.count())));
     }

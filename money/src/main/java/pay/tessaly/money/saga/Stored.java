@@ -20,6 +20,9 @@ public final class Stored {
     public static final int FILED = 24;
     public static final int SELLER_ACCOUNTS = 30;
     public static final int ACCOUNT_NAMES = 31;
+    public static final int PENDING_FUNDS = 50;
+    public static final int RELEASED_FUNDS = 51;
+    public static final int TIME_MARK = 52;
     public static final int RESTATED = 60;
     public static final int FULL_REFUND = 61;
     public static final int SEARCH_PAGE = 62;

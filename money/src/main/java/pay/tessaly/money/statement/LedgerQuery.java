@@ -10,6 +10,7 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -38,6 +39,19 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives {@link Journal#closedBeforeMs}. */
     record ClosedBefore() implements LedgerQuery {}
 
+    /** Gives the {@link Funds} of a deferred leg. */
+    record FundsOf(String checkout, String seller) implements LedgerQuery {}
+
+    /** Gives a page of the {@link Funds} that are pending. */
+    record PendingLegs(String seller, long from, int limit) implements LedgerQuery {}
+
+    /**
+     * Gives {@link Debts}.
+     *
+     * @param currency empty for all
+     */
+    record InDebt(String currency, int row, int limit) implements LedgerQuery {}
+
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
         return switch (this) {
@@ -61,6 +75,13 @@ public sealed interface LedgerQuery extends Encodable {
                 });
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
+            case FundsOf(String checkout, String seller) -> {
+                Funds funds = ledger.pending().find(checkout, seller);
+                yield funds == null ? Verdict.NOT_FOUND : Reply.of(funds);
+            }
+            case PendingLegs(String seller, long from, int limit) ->
+                ledger.pending().pageOf(seller, from, limit);
+            case InDebt query -> Reply.of(Debts.search(journal.balances().inOrderOpened(), query));
         };
     }
 
@@ -83,6 +104,12 @@ public sealed interface LedgerQuery extends Encodable {
                 out.number(4).text(seller).number(from).number(limit);
             case TotalsAtEndOf(long day) -> out.number(5).number(day);
             case ClosedBefore() -> out.number(10);
+            case FundsOf(String checkout, String seller) ->
+                out.number(30).text(checkout).text(seller);
+            case PendingLegs(String seller, long from, int limit) ->
+                out.number(31).text(seller).number(from).number(limit);
+            case InDebt(String currency, int row, int limit) ->
+                out.number(32).text(currency).number(row).number(limit);
         }
     }
 
@@ -98,6 +125,9 @@ public sealed interface LedgerQuery extends Encodable {
             case 4 -> new Payouts(in.text(), in.number(), in.count());
             case 5 -> new TotalsAtEndOf(in.number());
             case 10 -> new ClosedBefore();
+            case 30 -> new FundsOf(in.text(), in.text());
+            case 31 -> new PendingLegs(in.text(), in.number(), in.count());
+            case 32 -> new InDebt(in.text(), in.count(), in.count());
             default -> throw MalformedException.unknown("ledger query", tag);
         };
     }

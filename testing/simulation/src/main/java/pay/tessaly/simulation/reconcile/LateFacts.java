@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Has the gateway do all that it does by itself, and works out from its true record what the books must then show. */
-final class LateFacts {
+public final class LateFacts {
     private static final JsonMapper JSON = new JsonMapper();
     private static final Set<String> SETTLED = Set.of("sale", "capture_held", "capture_reversed", "refund_paid");
 
@@ -33,7 +33,7 @@ final class LateFacts {
     private final Map<String, JsonNode> failed = new TreeMap<>();
     private boolean retriesCallbacks = true;
 
-    LateFacts(World world) {
+    public LateFacts(World world) {
         this.world = world;
         time = world.time();
         time.repeat(500, world::isFaulty, this::draw);
@@ -98,7 +98,7 @@ final class LateFacts {
         world.gateway().callBack("{\"operation\": " + operation + '}');
     }
 
-    void awaitFailures() {
+    public void awaitFailures() {
         for (int tries = 0;
                 !listed().stream()
                         .map(each -> each.path("gateway_operation").asString())

@@ -11,7 +11,7 @@ import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
 /** Checkouts, refunds and payouts whose clients never give up, so that each has a known end. */
-final class Trade {
+public final class Trade {
     private final World world;
     private final Timeline time;
     private final List<String> checkouts = new ArrayList<>();
@@ -79,7 +79,7 @@ final class Trade {
     }
 
     /** Every item of a list or a feed. The target ends with {@code after=}. */
-    static List<JsonNode> readAll(World world, String target, String after, String field) {
+    public static List<JsonNode> readAll(World world, String target, String after, String field) {
         List<JsonNode> items = new ArrayList<>();
         JsonNode page = world.client().get(target + after);
         page.path(field).forEach(items::add);

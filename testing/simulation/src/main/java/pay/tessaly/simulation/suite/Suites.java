@@ -138,6 +138,7 @@ public final class Suites {
                     StorageSuites.all(),
                     ConsensusSuites.all(),
                     RoundSuites.all(),
+                    PendingSuites.all(),
                     HoldSuites.all())
             .flatMap(each -> each)
             .toList();

@@ -1,0 +1,100 @@
+package pay.tessaly.api.finance;
+
+import java.util.List;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.statement.LedgerQuery;
+import tools.jackson.core.JsonGenerator;
+
+/** The funds of legs that aren't payable at once. They are kept by the seller's ledger shard. */
+public final class PendingRoutes {
+    private static final String LEG = "/v1/checkouts/{id}/legs/{seller}";
+
+    public static final List<Route> ALL = List.of(
+            new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release),
+            new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read),
+            new Route("GET", "/v1/sellers/{seller}/pending-funds", Access.READ, PendingRoutes::list));
+
+    private PendingRoutes() {}
+
+    private static void release(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        String seller = exchange.id(5, "seller");
+        exchange.requireLevel(FeatureLevel.V0_3);
+        exchange.read(
+                exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, Query.Until.NOW, 0), found -> {
+                    requireDeferredSale(Checkout.read(id, found), seller);
+                    exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
+                        if (!answer.flag()) {
+                            // An earlier copy of the command may yet arrive behind the sale.
+                            throw new Problem(
+                                    504,
+                                    "outcome_unknown",
+                                    "the leg's sale is on its way to the ledger; send it again");
+                        }
+                        exchange.json(200, json -> view(Funds.read(answer), json));
+                    });
+                });
+    }
+
+    private static void requireDeferredSale(Checkout checkout, String seller) {
+        int leg = checkout.order().legOf(seller);
+        if (leg < 0) {
+            throw Problem.notFound("the seller has no leg in this checkout");
+        }
+        if (checkout.order().deferral(leg) == null) {
+            throw new Problem(409, "not_deferred", "this leg's funds are payable from its sale on");
+        }
+        if (!checkout.isSold(leg, FeatureLevel.V0_3)) {
+            throw new Problem(409, "not_sold", "this leg has no sale, so it has no funds to release");
+        }
+    }
+
+    private static void read(Exchange exchange) {
+        String seller = exchange.id(5, "seller");
+        var query = new LedgerQuery.FundsOf(exchange.id(3, "id"), seller);
+        exchange.requireLevel(FeatureLevel.V0_3);
+        Ledgers.ask(
+                exchange,
+                Ledgers.of(exchange, seller),
+                query,
+                answer -> exchange.json(200, json -> view(Funds.read(answer), json)));
+    }
+
+    private static void list(Exchange exchange) {
+        String seller = exchange.id(3, "seller");
+        var query = new LedgerQuery.PendingLegs(seller, Ledgers.after(exchange), Ledgers.limit(exchange));
+        exchange.requireLevel(FeatureLevel.V0_3);
+        Ledgers.ask(
+                exchange,
+                Ledgers.of(exchange, seller),
+                query,
+                page -> Ledgers.showPage(exchange, "funds", page, Funds::read, PendingRoutes::view));
+    }
+
+    public static void view(Funds funds, JsonGenerator json) {
+        json.writeStringProperty("checkout", funds.checkout())
+                .writeStringProperty("seller", funds.seller())
+                .writeStringProperty("status", funds.isPending() ? "pending" : "released")
+                .writeStringProperty("currency", funds.currency())
+                .writeNumberProperty("amount", funds.amount());
+        if (funds.deferral().hasTime()) {
+            json.writeStringProperty("payable_at", Json.time(funds.deferral().payableAtMs()));
+        }
+        json.writeStringProperty("created_at", Json.time(funds.createdAtMs()));
+        if (!funds.isPending()) {
+            json.writeStringProperty("released_at", Json.time(funds.releasedAtMs()))
+                    .writeStringProperty(
+                            "released_by", funds.state() == Funds.State.RELEASED_BY_CALL ? "call" : "time");
+        }
+    }
+}

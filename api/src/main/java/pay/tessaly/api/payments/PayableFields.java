@@ -1,0 +1,55 @@
+package pay.tessaly.api.payments;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Fields;
+import pay.tessaly.money.journal.Deferral;
+
+/** Reads when an order's legs become payable. */
+final class PayableFields {
+    static final String AT = "payable_at";
+    static final String ON_RELEASE = "payable_on_release";
+
+    /** A time may have passed, as in a late repeat. But a language's zero time is a mistake, and would pay at once. */
+    private static final Instant EARLIEST = Instant.parse("2000-01-01T00:00:00Z");
+
+    private static final Instant LATEST = Instant.parse("9999-01-01T00:00:00Z");
+
+    private PayableFields() {}
+
+    /** By seller, for the legs that aren't payable at once. */
+    static Map<String, Deferral> of(List<Fields> legs) {
+        Map<String, Deferral> bySeller = Map.of();
+        for (int i = 0; i < legs.size(); i++) {
+            Deferral deferral = of(legs.get(i));
+            if (deferral != null) {
+                bySeller = bySeller.isEmpty() ? new HashMap<>() : bySeller;
+                bySeller.put(legs.get(i).id("seller"), deferral);
+            }
+        }
+        return bySeller;
+    }
+
+    /** A call releases a leg with a time too, so the flag adds nothing to a time. */
+    private static @Nullable Deferral of(Fields leg) {
+        boolean onRelease = leg.flag(ON_RELEASE);
+        return leg.has(AT) ? new Deferral(timeMs(leg)) : onRelease ? Deferral.UNTIL_RELEASE : null;
+    }
+
+    private static long timeMs(Fields leg) {
+        try {
+            Instant time = OffsetDateTime.parse(leg.text(AT)).toInstant();
+            if (!time.isBefore(EARLIEST) && time.isBefore(LATEST)) {
+                return time.plusNanos(999_999).toEpochMilli();
+            }
+        } catch (DateTimeException _) {
+            // Answered below.
+        }
+        throw leg.invalid(AT, "must be a time from the year 2000 on, such as 2027-01-31T09:30:00Z");
+    }
+}

@@ -1,0 +1,96 @@
+// What isn't payable yet, and who is in debt.
+
+/** @import { Child } from "../dom.js" */
+/** @import { Debt, Funds, Leg, Paged, Place, Timeline } from "../types.js" */
+import { may } from "../actions.js";
+import { call, get, search, url } from "../api.js";
+import { ask } from "../dialog.js";
+import { money, time } from "../format.js";
+import { badge, button, checkoutLink, empty, pager, quiet, section, sellerLink, sum, table } from "../parts.js";
+
+const PAGE_ROWS = "25";
+
+/** @param {Funds} funds */
+const release = ({ checkout, seller, amount, currency }) =>
+  ask(
+    {
+      title: `Release ${money(amount, currency)} to ${seller}`,
+      lead: "It can then be paid out. A release can't be undone.",
+      verb: "Release",
+    },
+    async () => {
+      /** @type {Funds} */
+      const released = await call("POST", url`/v1/checkouts/${checkout}/legs/${seller}/release`);
+      return `${money(released.amount, currency)} is released.`;
+    },
+  );
+
+/** @type {[string, (funds: Funds) => Child, ("number" | "wide")?][]} */
+const FUNDS_COLUMNS = [
+  ["Amount", (funds) => sum(funds.amount, funds.currency), "number"],
+  ["Status", (funds) => badge(funds.status)],
+  [
+    "Payable (UTC)",
+    ({ released_at, payable_at }) => {
+      const at = released_at ?? payable_at;
+      return quiet(at ? time(at) : "On release");
+    },
+    "wide",
+  ],
+  ["", (funds) => funds.status === "pending" && may("checkout") && button("Release", () => release(funds)), "number"],
+];
+
+/** @param {Place} place */
+export async function pendingOfSeller({ id, query }) {
+  /** @type {Paged & {funds: Funds[]}} */
+  const page = await get(
+    url`/v1/sellers/${id}/pending-funds` + search({ limit: PAGE_ROWS, after: query.get("after") }),
+  );
+  return [
+    table(
+      page.funds,
+      [["Checkout", (funds) => checkoutLink(funds.checkout)], ...FUNDS_COLUMNS],
+      page.more
+        ? empty("None among these orders", "The next page has older ones.")
+        : empty("Nothing is pending", "A leg is pending if its order gave it a time, or asked for a release."),
+    ),
+    pager(page, query),
+  ];
+}
+
+/** @param {Leg} leg */
+const isDeferred = (leg) => Boolean(leg.payable_at ?? leg.payable_on_release);
+
+/** The funds of the deferred legs that the ledger has. @type {(checkout: Timeline, sold: Set<string>) => Promise<Child>} */
+export async function pendingOfCheckout({ id, legs }, sold) {
+  /** @type {Funds[]} */
+  const all = await Promise.all(
+    legs
+      .filter((leg) => isDeferred(leg) && sold.has(leg.seller))
+      .map((leg) => get(url`/v1/checkouts/${id}/legs/${leg.seller}/funds`)),
+  );
+  return (
+    all.length > 0 &&
+    section("Sellers' funds", null, table(all, [["Seller", (funds) => sellerLink(funds.seller)], ...FUNDS_COLUMNS]))
+  );
+}
+
+/** @param {URLSearchParams} query */
+export async function debts(query) {
+  /** @type {Paged & {debts: Debt[]}} */
+  const page = await get(`/v1/debts${search({ limit: PAGE_ROWS, after: query.get("after") })}`);
+  return [
+    table(
+      page.debts,
+      [
+        ["Seller", (debt) => sellerLink(debt.seller), "wide"],
+        ["Owes", (debt) => sum(debt.owed, debt.currency), "number"],
+        ["Pending", (debt) => money(debt.pending, debt.currency), "number"],
+      ],
+      page.more
+        ? empty("None among these sellers", "The next page goes on with the others.")
+        : empty("No seller is in debt", "A refund or chargeback after a payout can take a balance below zero."),
+    ),
+    pager(page, query),
+  ];
+}

@@ -1,0 +1,57 @@
+package pay.tessaly.engine.leader;
+
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.metrics.Metric;
+import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.pending.PendingFunds;
+
+/**
+ * A ledger leader's part in releasing funds at their time. A million legs may name the same midnight, so it goes in small
+ * steps, and yields to the shard's other work. It has no state to lose: the shard decides what is due.
+ */
+final class TimedReleases {
+    private static final long STEP_EVERY_MS = 10;
+    private static final int LEGS_A_STEP = 64;
+    private static final long MAX_BACKLOG_MS = 100;
+
+    private final Reactor reactor;
+    private final Leader leader;
+    private final PendingFunds pending;
+    private boolean stepping;
+
+    TimedReleases(Reactor reactor, Leader leader, PendingFunds pending) {
+        this.reactor = reactor;
+        this.leader = leader;
+        this.pending = pending;
+    }
+
+    void tick() {
+        if (!stepping) {
+            step();
+        }
+    }
+
+    private void step() {
+        stepping = pending.nextDueMs() <= reactor.loop().wallMs()
+                && leader.holdsLease()
+                && leader.backlogMs() <= MAX_BACKLOG_MS
+                && !isStandingBy();
+        if (stepping) {
+            leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
+            leader.later(STEP_EVERY_MS, this::step);
+        }
+    }
+
+    /** A restored cluster shows its backup as it is, until it is promoted. */
+    boolean isStandingBy() {
+        return RecoveryStage.of(reactor.view().placement()) == RecoveryStage.STANDBY;
+    }
+
+    void measure(Readings readings) {
+        readings.add(Metric.PENDING_LEGS, pending.count());
+        readings.add(Metric.RELEASE_LAG, Math.max(0, reactor.loop().wallMs() - pending.nextDueMs()));
+    }
+}

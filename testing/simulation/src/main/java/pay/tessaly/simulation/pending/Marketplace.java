@@ -1,0 +1,151 @@
+package pay.tessaly.simulation.pending;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Clients who defer most legs, and then refund and release them, while sellers take out all that they can. */
+final class Marketplace {
+    static final List<String> SELLERS = List.of("s1", "s2", "s3", "s4");
+
+    /** No timed leg waits longer. */
+    static final long MAX_DELAY_MS = 12_000;
+
+    private static final List<String> AWKWARD_CARDS = List.of("tok_decline_second_capture", "tok_decline_refund");
+
+    private final World world;
+    private final Timeline time;
+    private final List<Leg> legs = new ArrayList<>();
+    private int asked;
+    private int open;
+
+    Marketplace(World world) {
+        this.world = world;
+        time = world.time();
+        time.repeat(time.between(40, 200), world::isFaulty, this::act);
+    }
+
+    private void act() {
+        asked++;
+        int draw = legs.isEmpty() ? 0 : time.random().nextInt(20);
+        switch (draw) {
+            case 0, 1, 2, 3, 4, 5 -> checkOut();
+            case 6, 7, 8, 9 -> refund(recentLeg());
+            case 10, 11, 12 -> release(recentLeg());
+            case 13, 14, 15 -> readFunds(recentLeg());
+            case 16 -> finish("/v1/payout-runs/run" + asked, "", "{\"currency\": \"USD\", \"minimum\": 0}");
+            default ->
+                finish(
+                        "/v1/sellers/" + time.any(SELLERS) + "/payouts/p" + asked,
+                        "?wait=5",
+                        "{\"currency\": \"USD\", \"amount\": " + time.between(1, 5000) + '}');
+        }
+    }
+
+    private Leg recentLeg() {
+        return legs.get(legs.size() - (int) time.between(1, legs.size() + 1));
+    }
+
+    private void checkOut() {
+        String id = "c" + asked;
+        int first = time.random().nextInt(SELLERS.size());
+        List<Leg> cart = new ArrayList<>();
+        for (int left = time.random().nextInt(1, 4); left > 0; left--) {
+            cart.add(new Leg(id, SELLERS.get((first + left) % SELLERS.size()), time.between(100, 5000), payableAtMs()));
+        }
+        legs.addAll(cart);
+        finish(
+                "/v1/checkouts/" + id,
+                "?wait=5",
+                "{\"shopper\": \"u\", \"currency\": \"%s\", \"payment_method\": \"%s\", \"legs\": [%s]}"
+                        .formatted(
+                                time.chance(0.85) ? "USD" : "EUR",
+                                time.chance(0.25) ? time.any(AWKWARD_CARDS) : "tok_ok",
+                                cart.stream().map(Leg::json).collect(joining(", "))));
+    }
+
+    private long payableAtMs() {
+        return switch (time.random().nextInt(5)) {
+            case 0 -> Leg.AT_ONCE;
+            case 1, 2 -> Leg.ON_RELEASE;
+            default -> Timeline.EPOCH_MS + time.nowMs() + time.random().nextLong(-1000, MAX_DELAY_MS);
+        };
+    }
+
+    private void refund(Leg leg) {
+        long amount = time.chance(0.3) ? leg.amount : 1 + time.random().nextLong(leg.amount);
+        finish(
+                "/v1/checkouts/" + leg.checkout + "/refunds/r" + asked,
+                "?wait=5",
+                "{\"seller\": \"" + leg.seller + "\", \"amount\": " + amount + '}');
+    }
+
+    private void release(Leg leg) {
+        leg.releaseSent = true;
+        insist("POST", leg.path() + "/release", "", reply -> {
+            if (reply.isSuccess()) {
+                Violation.unless(reply.text("status").equals("released"), "a release left funds pending: %s", reply);
+                leg.saw(reply);
+            } else {
+                Violation.unless(
+                        reply.status() == 404
+                                || reply.text("code").equals(leg.isDeferred() ? "not_sold" : "not_deferred"),
+                        "a release was refused: %s",
+                        reply);
+            }
+        });
+    }
+
+    private void readFunds(Leg leg) {
+        insist("GET", leg.path() + "/funds", "", reply -> {
+            if (reply.isSuccess()) {
+                leg.saw(reply);
+            } else {
+                Violation.unless(
+                        reply.status() == 404 && (leg.released == null || leg.released.receivedUs() >= reply.sentUs()),
+                        "funds can't be read: %s",
+                        reply);
+            }
+        });
+    }
+
+    /** Sends it until it is final. A refund gets 404 until its checkout is saved, and a run 409 while too many are open. */
+    private void finish(String path, String query, String json) {
+        insist("PUT", path + query, json, reply -> {
+            if (reply.status() == 202 || reply.status() == 404) {
+                open++;
+                time.afterMs(500, () -> {
+                    open--;
+                    finish(path, query, json);
+                });
+            } else {
+                Violation.unless(
+                        reply.isSuccess() || reply.text("code").equals("too_many_open"),
+                        "a request was refused: %s",
+                        reply);
+            }
+        });
+    }
+
+    private void insist(String method, String target, String json, Consumer<Reply> then) {
+        open++;
+        world.client().insist(method, target, json, reply -> {
+            open--;
+            then.accept(reply);
+        });
+    }
+
+    List<Leg> legs() {
+        return legs;
+    }
+
+    String unfinished() {
+        return open == 0 ? "" : open + " requests aren't final";
+    }
+}

@@ -1,0 +1,2 @@
+/** Legs whose funds aren't payable at once. */
+package pay.tessaly.simulation.pending;
