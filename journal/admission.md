@@ -73,8 +73,20 @@ The price is that the door can't tell a repeat from a new checkout. The contract
 request.
 
 **Room from delay lost some of that.** At 25,000 on 18 cores, the spike's submit p99 is now [over its limit in two runs of
-three](../docs/performance.md#overload-faults-and-a-quiet-day), though the run at 500 passes. The cause is not confirmed. The suspect is the baseline, which may rise
-under overload and counts twice in the room, up to 500 ms in all. The fixed 250 a lane had no such term.
+three](../docs/performance.md#overload-faults-and-a-quiet-day), though the run at 500 passes. The model had only been offered 2.25 times its capacity, where that spike
+offers about 1.2. With a load just over capacity and a pause of 60 ms about once a second, it shows the same:
+
+| Offered, of capacity | Save p99 over two minutes, before, ms | After |
+| --- | --- | --- |
+| 1.03, with a round trip of 1 and of 15 ms | 434, 639 | 509, 462 |
+| 1.1 | 638, 677 | 314, 292 |
+| 1.2 | 233, 289 | 224, 259 |
+
+Few refusals ended the overload, and the queue then got a whole stall's allowance again. A queue that stood below its first peak never counted as growing at all.
+So the allowance is now used up and earned back, as the door's was. The baseline also counts once, where twice let it and the room raise each other.
+The price: with pauses of 150 ms, as little as 90% is accepted 11 to 21 s after a spike, where it was 93%. Dropping the allowance
+to nothing at any overload made that 85%. Two rooms, a tight one only under overload, left the p99 at 526 ms for 1.1.
+A run on three cores showed nothing, since the machine was too crowded for the load generator to keep its rate.
 
 ## A stall is not overload
 

@@ -6,6 +6,9 @@ package pay.tessaly.engine.admission;
  * <p>A write should wait no longer than {@link #TARGET_DELAY_MS} beyond what saving takes on an idle cluster. By Little's
  * law, that delay times the usual pace is the <em>room</em> in the queue. As in CoDel, a queue beyond its room isn't overload yet: a
  * stall leaves one too, but that drains. Only a queue that grows for longer than a stall starts the refusals.
+ *
+ * <p>How far it may go beyond its room is its <em>patience</em>, which refusals and a full queue use up, and calm brings back. Otherwise a
+ * load just over capacity would pass for one stall after another, and what is accepted would always wait as long as in one.
  */
 public final class PendingWrites {
     /** The wait that overload is held to. */
@@ -23,10 +26,19 @@ public final class PendingWrites {
     /** Overload is over once less than this share is refused. */
     private static final double OVERLOAD_SHARE = 0.05;
 
-    /** The baseline rises by 5 ms a second until a save is as quick, so it follows a longer round trip. */
-    private static final double BASELINE_RISE = 0.005;
+    /** The baseline rises by 15 ms a second until a save is as quick, so it follows a longer round trip. */
+    private static final double BASELINE_RISE = 0.015;
 
-    private static final long MAX_BASELINE_MS = 2 * TARGET_DELAY_MS;
+    private static final long UNKNOWN_BASELINE_MS = 200;
+    private static final long MAX_BASELINE_MS = 250;
+
+    /** A stall's queue must drain by 150 ms a second. Calm earns a whole stall's worth again in 15 s. */
+    private static final double PATIENCE_FALL = 0.15;
+
+    private static final double PATIENCE_RISE = 0.05;
+
+    /** A refusal costs the time of this many saves, so patience is lost while over 1.25% is refused. */
+    private static final double REFUSAL_COST = 4;
 
     private static final long PACE_WINDOW_MS = 3000;
     private static final long NEVER = Long.MAX_VALUE;
@@ -41,12 +53,13 @@ public final class PendingWrites {
     private long electedMs = Long.MIN_VALUE;
 
     /** The quickest recent save. */
-    private double baselineMs = TARGET_DELAY_MS;
+    private double baselineMs = UNKNOWN_BASELINE_MS;
 
     /** Since when the queue has been beyond its room, and the longest that it has been since. */
     private long fullSinceMs = NEVER;
 
     private int mostWaiting;
+    private double patienceMs = STALL_MS;
 
     PendingWrites(double minPacePerS, long nowMs) {
         this.minPacePerS = minPacePerS;
@@ -57,15 +70,13 @@ public final class PendingWrites {
         advance(nowMs);
         double room = room();
         boolean full = waiting >= room;
-        boolean overflowing = waiting >= room + pacePerS() * STALL_MS / 1000;
-        if (overflowing || (full && hasOutgrownAStall(nowMs))) {
+        double excessMs = (waiting - room) * 1000 / pacePerS();
+        if (excessMs >= STALL_MS || (full && hasOutgrownAStall(nowMs))) {
             startOverload();
         }
-        if (overflowing) {
-            return false;
-        }
-        if (isOverloaded() && (full || riseTokens < 1)) {
+        if (excessMs >= patienceMs || (isOverloaded() && (full || riseTokens < 1))) {
             refused.add(1);
+            patienceMs = Math.max(0, patienceMs - REFUSAL_COST * 1000 / pacePerS());
             return false;
         }
         riseTokens = Math.max(0, riseTokens - 1);
@@ -102,8 +113,9 @@ public final class PendingWrites {
         waiting--;
         saves.add(1);
         electedMs = updatedMs;
-        baselineMs = Math.max(baselineMs, TARGET_DELAY_MS);
+        baselineMs = Math.max(baselineMs, UNKNOWN_BASELINE_MS);
         refused.set(0);
+        patienceMs = STALL_MS;
         fullSinceMs = NEVER;
     }
 
@@ -115,6 +127,7 @@ public final class PendingWrites {
             refused.pass(elapsedMs);
             riseTokens = Math.min(room(), riseTokens + MAX_RISE * pacePerS() * elapsedMs / 1000);
             usual.pass(elapsedMs);
+            updatePatience(elapsedMs);
             // Under overload no save is quick. But if refusing only lowers the pace, the delay wasn't a queue.
             if (!isOverloaded() || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
                 baselineMs = Math.min(MAX_BASELINE_MS, baselineMs + BASELINE_RISE * elapsedMs);
@@ -122,10 +135,18 @@ public final class PendingWrites {
         }
     }
 
+    private void updatePatience(long elapsedMs) {
+        if (fullSinceMs == NEVER) {
+            patienceMs = Math.min(STALL_MS, patienceMs + PATIENCE_RISE * elapsedMs);
+        } else if (updatedMs - fullSinceMs > STALL_MS) {
+            patienceMs = Math.max(0, patienceMs - PATIENCE_FALL * elapsedMs);
+        }
+    }
+
     private boolean hasOutgrownAStall(long nowMs) {
         mostWaiting = fullSinceMs == NEVER ? waiting : Math.max(mostWaiting, waiting);
         fullSinceMs = Math.min(fullSinceMs, nowMs);
-        return waiting == mostWaiting && nowMs - fullSinceMs > STALL_MS;
+        return waiting == mostWaiting && nowMs - fullSinceMs > STALL_MS + baselineMs;
     }
 
     private void startOverload() {
@@ -142,8 +163,11 @@ public final class PendingWrites {
         return Math.max(minPacePerS, saves.perS());
     }
 
-    /** The baseline counts twice, since a write may first wait for the round before its own. */
+    /**
+     * The baseline counts only once. Under load the quickest save takes a round, which is half of the wait that the room
+     * allows, so twice the baseline would let each raise the other without end.
+     */
     private double room() {
-        return Math.max(MIN_ROOM, pacePerS() * (TARGET_DELAY_MS + 2 * baselineMs) / 1000);
+        return Math.max(MIN_ROOM, pacePerS() * (TARGET_DELAY_MS + baselineMs) / 1000);
     }
 }

@@ -25,6 +25,7 @@ final class ClusterModel {
     private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
     private final double checkoutMs;
     private int roundTripMs;
+    private int pauseMs;
     private double busyUntilMs;
     private long electedMs = Long.MIN_VALUE;
     private long nowMs;
@@ -36,6 +37,11 @@ final class ClusterModel {
 
     void setRoundTripMs(int ms) {
         roundTripMs = ms;
+    }
+
+    /** As the collector does, at random times. */
+    void pauseEverySecond(int forMs) {
+        pauseMs = forMs;
     }
 
     void stall(long forMs) {
@@ -53,6 +59,9 @@ final class ClusterModel {
         long accepted = 0;
         for (long startMs = nowMs; nowMs < startMs + forMs; nowMs++) {
             finishSaves(tookMs);
+            if (pauseMs > 0 && random.nextInt(1000) == 0) {
+                stall(pauseMs);
+            }
             for (; offered < (nowMs - startMs + 1) * perS / 1000; offered++) {
                 PendingWrites queue = admission.queueOf(random.nextInt(SHARDS), SHARDS, nowMs);
                 if (queue.admits(nowMs)) {

@@ -28,6 +28,18 @@ class PendingWritesTest {
         assertThat(node.offer(usual, 10_000).acceptedShare()).isEqualTo(1);
     }
 
+    /** With its pauses, the node saves 10,340 a second. */
+    @ParameterizedTest
+    @CsvSource({"10650, 1", "11400, 1", "10650, 15", "11400, 15"})
+    void aLoadJustOverCapacityDoesNotPassForOneStallAfterAnother(int perS, int roundTripMs) {
+        ClusterModel node = warm(11_000, roundTripMs, 5000);
+        node.pauseEverySecond(60);
+        node.offer(perS, 15_000);
+        ClusterModel.Result lasting = node.offer(perS, 120_000);
+        assertThat(lasting.acceptedPerS()).isGreaterThan(9800);
+        assertThat(lasting.saveP99Ms()).isLessThan(500);
+    }
+
     @ParameterizedTest
     @CsvSource({"11000, 1", "40000, 1", "11000, 30", "40000, 30", "40000, 80"})
     void neitherDistanceNorAStallRefusesAnything(int capacity, int roundTripMs) {
