@@ -3,7 +3,7 @@
 
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
-plant one-report elections replica/RestartRule 'peer == abandoned)' 'true)'
+plant one-report elections replica/RestartRule 'abandoned.contains(peer))' 'true)'
 plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
 plant no-nonce close-calls replica/RestartRule 'report.nonce != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
@@ -11,14 +11,14 @@ plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
 
 # Quorum marks, a rule at a time.
 plant out-without-leaving absences replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
-plant leaving-excuses absences store/QuorumMark 'stage == Stage.OUT && replicaId == other' 'excludes(other)'
-plant out-acks-count absences raft/Consensus 'if (!owner.counts(from)) {' 'if (false) {' '!owner.counts(to)' false
-plant out-vote-counts absences raft/Consensus ' && owner.counts(voter)' ''
-plant out-stands absences raft/Consensus 'owner.counts(replicaId) && ' ''
+plant leaving-excuses absences store/QuorumMark ' && absence.stage == Stage.OUT' ''
+plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
+plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
+plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
 plant own-disk-excuses absences replica/RestartRule 'report.mark.saysOut(peer)' '(report.mark.saysOut(peer) || log.mark().saysOut(peer))'
-plant in-without-returning absences store/QuorumMark 'new QuorumMark(Stage.RETURNING, replicaId, term, inherited)' ALL_IN
+plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
 plant new-host-unchecked absences replica/RestartRule 'return movingIn' 'return false'
-plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(witness)' true
+plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
 plant old-host-out absences replica/Export '!store.log().mark().excludes(replicaId)' true
 plant out-never-excuses dead-peer replica/RestartRule 'report.mark.saysOut(peer)' false
 plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
@@ -33,9 +33,9 @@ plant votes-behind-requests overload route/Inbox 'spentMs < SLICE_MS' true
 # The fence, a part at a time.
 plant long-lease elections replica/ProposalBatcher '< Consensus.LEASE_MS' '< 1000'
 plant lease-from-answer elections replica/ProposalBatcher 'Math.max(confirmedMs, round.sentMs)' 'loop.nowMs()'
-plant no-wait-after-start close-calls raft/Consensus 'loop.nowMs() - startedMs > waitMs' true
+plant no-wait-after-start close-calls raft/Voting 'loop.nowMs() - startedMs > waitMs' true
 plant tenure-in-hand-over elections replica/Voter 'endBatcher(successor);' ''
-plant stand-within-lease close-calls raft/Consensus 'loop.nowMs() - followedMs >= HEARTBEAT_TIMEOUT_MS' true
+plant stand-within-lease close-calls raft/Voting 'following.leaderSilentMs() >= HEARTBEAT_TIMEOUT_MS' true
 
 # Hand-overs under load.
 plant drain-starved busy-drain replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'

@@ -10,13 +10,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
 import pay.tessaly.cli.local.UpState;
 import pay.tessaly.cli.sandbox.Sandbox;
 import pay.tessaly.cli.sandbox.SandboxServer;
+import pay.tessaly.cluster.placement.Shard;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -30,9 +33,20 @@ final class UpCommand implements Callable<Integer> {
             description = "Where data, logs and keys are kept. Default: ${DEFAULT-VALUE}.")
     private Path folder = UpState.USUAL_FOLDER;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "3|5",
+            description = "For a new folder: 5 runs five nodes, which survive the loss of any two. Default: 3.")
+    private @Nullable Integer replicas;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        UpState state = UpState.loadOrCreate(folder);
+        UpState state = UpState.loadOrCreate(
+                folder, Founding.Shape.fullyReplicated(replicas).nodes());
+        if (replicas != null && replicas != state.ports().nodes()) {
+            throw new CommandFailure("the cluster in %s has %d replicas for good. Give another folder with --data"
+                    .formatted(folder, state.ports().nodes()));
+        }
         if (!state.ports().areFree()) {
             throw new CommandFailure("the ports of the cluster in %s (from %d) are in use. Is it running already?"
                     .formatted(folder, state.ports().first()));
@@ -43,7 +57,8 @@ final class UpCommand implements Callable<Integer> {
                         false,
                         Map.of(SandboxRoutes.URL_VARIABLE, controls.url().toString()))) {
             OnInterrupt.close(cluster);
-            System.out.println("Starting the simulated gateway and three nodes...");
+            System.out.println("Starting the simulated gateway and "
+                    + Shard.inWords(state.ports().nodes()) + " nodes...");
             cluster.start();
             controls.serve(new Sandbox(cluster, state.secrets().gatewayKey()));
             printWelcome(cluster, state.secrets().adminKey());

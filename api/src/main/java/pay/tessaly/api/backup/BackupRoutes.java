@@ -94,7 +94,7 @@ public final class BackupRoutes {
     private static void history(Exchange exchange) {
         Shard shard = shard(exchange);
         long from = number(exchange, "from");
-        int replicaId = exchange.target().whole("slot", 0, Shard.REPLICAS - 1, 0);
+        int replicaId = exchange.target().whole("slot", 0, shard.replicas() - 1, 0);
         new RemoteReplica(
                         exchange.reactor().router(),
                         shard.id(),

@@ -13,6 +13,7 @@ import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.health.HealthReport;
+import pay.tessaly.cluster.placement.FaultTolerance;
 import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -67,22 +68,51 @@ public final class ClusterRoutes {
     }
 
     private void init(Exchange exchange) {
-        Fields body = exchange.body(Set.of("nodes", "checkout_shards", "ledger_shards"));
+        Fields body =
+                exchange.body(Set.of("nodes", "replicas", "directory_replicas", "checkout_shards", "ledger_shards"));
+        int nodes = (int) body.whole("nodes", Shard.MIN_REPLICAS, MAX_NODES);
+        int replicas = replicas(body, "replicas", Shard.MIN_REPLICAS, nodes);
         Founding founding = ShardKinds.founding(
-                (int) body.whole("nodes", Shard.REPLICAS, MAX_NODES),
+                nodes,
+                new Founding.Replicas(
+                        replicas, replicas(body, "directory_replicas", Math.max(replicas, Shard.MIN_REPLICAS), nodes)),
                 (int) body.whole("checkout_shards", 1, MAX_SHARDS, 0),
                 (int) body.whole("ledger_shards", 1, MAX_SHARDS, 0));
         if (node.isFounded()) {
             exchange.json(
                     200,
-                    json -> json.writeBooleanProperty("created", asked.getAndSet(false))
-                            .writeStringProperty("cluster", exchange.placement().clusterName()));
+                    json -> showTolerance(
+                            exchange.placement(),
+                            json.writeBooleanProperty("created", asked.getAndSet(false))
+                                    .writeStringProperty(
+                                            "cluster", exchange.placement().clusterName())));
         } else if (node.view().hasPlacement()) {
             throw Problem.unavailable("the shards are electing their first leaders");
         } else {
             asked.set(true);
             throw Problem.unavailable(node.found(founding));
         }
+    }
+
+    /** 0 if it is left to the cluster. */
+    private static int replicas(Fields body, String field, int least, int nodes) {
+        int replicas = (int) body.whole(field, least, Shard.MAX_REPLICAS, 0);
+        if (replicas > nodes || (replicas > 0 && replicas % 2 == 0)) {
+            throw Problem.invalid(field, "must be 3 or 5, and no more than nodes");
+        }
+        return replicas;
+    }
+
+    private static void showTolerance(Placement placement, JsonGenerator json) {
+        FaultTolerance tolerance = FaultTolerance.of(placement);
+        json.writeNumberProperty("replicas", placement.shards().getLast().replicas())
+                .writeNumberProperty(
+                        "directory_replicas",
+                        placement.shard(Shard.DIRECTORY_ID).replicas())
+                .writeObjectPropertyStart("survives")
+                .writeNumberProperty("nodes", tolerance.nodes())
+                .writeNumberProperty("zones", tolerance.zones())
+                .writeEndObject();
     }
 
     private static void setState(Exchange exchange, Member.State state) {
@@ -145,6 +175,7 @@ public final class ClusterRoutes {
         int[] leaders = status.leaders();
         json.writeStringProperty("cluster", placement.clusterName())
                 .writeNumberProperty("version", placement.version());
+        showTolerance(placement, json);
         Json.optional(json, "leader_zone", LeaderZone.of(placement));
         Json.objects(
                 json,

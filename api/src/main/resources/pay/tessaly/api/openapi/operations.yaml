@@ -124,7 +124,7 @@ calls:
     path: {shard: {type: integer, minimum: 1}}
     parameters:
       - {name: from, in: query, required: true, schema: {$ref: Count}}
-      - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 2}}
+      - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
     answers: {200: BackupData}
   GET /v1/restore:
     operationId: getRestore
@@ -191,6 +191,8 @@ schemas:
     required: [nodes]
     properties:
       nodes: {type: integer, minimum: 3, description: How many nodes to wait for.}
+      replicas: {type: integer, enum: [3, 5], description: Of each shard. It can't change later.}
+      directory_replicas: {type: integer, enum: [3, 5], description: 'By default five, from five nodes up. The cluster can never have fewer nodes.'}
       checkout_shards: {type: integer, minimum: 1}
       ledger_shards: {type: integer, minimum: 1}
   Founded:
@@ -199,6 +201,16 @@ schemas:
     properties:
       created: {type: boolean}
       cluster: {type: string}
+      replicas: {type: integer}
+      directory_replicas: {type: integer}
+      survives: {$ref: FaultTolerance}
+  FaultTolerance:
+    type: object
+    description: How many nodes, or whole zones, may be lost at once while every replica is up.
+    required: [nodes, zones]
+    properties:
+      nodes: {type: integer}
+      zones: {type: integer}
   Cluster:
     type: object
     required: [cluster, version, from_directory, nodes, shards]
@@ -206,6 +218,9 @@ schemas:
       from_directory: {type: boolean, description: 'False while the directory is down. The nodes were then asked themselves, and the placement is the last that this one knows.'}
       cluster: {type: string}
       version: {$ref: Version}
+      replicas: {type: integer}
+      directory_replicas: {type: integer}
+      survives: {$ref: FaultTolerance}
       leader_zone: {type: string}
       nodes: {type: array, items: {$ref: Member}}
       shards: {type: array, items: {$ref: Shard}}

@@ -74,7 +74,7 @@ final class Verification {
     }
 
     private void takeSnapshot(int replicaId) {
-        if (replicaId == Shard.REPLICAS) {
+        if (replicaId == shard.replicas()) {
             checkNext();
             return;
         }

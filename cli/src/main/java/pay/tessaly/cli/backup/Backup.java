@@ -77,7 +77,7 @@ public final class Backup {
                         .write(
                                 requireNonNull(disk.read(IMAGES + '/' + part.shard())),
                                 part.taken().historyEnd(),
-                                history(part.shard())));
+                                history(manifest.placement().shard(part.shard()))));
         return manifest;
     }
 
@@ -118,11 +118,11 @@ public final class Backup {
     }
 
     /** Stays with one replica until it fails. */
-    private ShardFiles.Source history(int shard) {
-        int[] replicaId = {shard % Shard.REPLICAS};
+    private ShardFiles.Source history(Shard shard) {
+        int[] replicaId = {shard.id() % shard.replicas()};
         return from -> retry(tries -> {
-            replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % Shard.REPLICAS;
-            return fetch("GET", "/v1/backup/" + shard + "/history?from=" + from + "&slot=" + replicaId[0]);
+            replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % shard.replicas();
+            return fetch("GET", "/v1/backup/" + shard.id() + "/history?from=" + from + "&slot=" + replicaId[0]);
         });
     }
 

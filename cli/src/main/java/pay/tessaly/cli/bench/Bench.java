@@ -88,6 +88,7 @@ record Bench(
             FaultPlayer faults = new FaultPlayer(workload, cluster, usage);
             PathSampler path = new PathSampler(cluster);
             Report report;
+            int replicas;
             try (cluster;
                     usage;
                     path;
@@ -96,7 +97,7 @@ record Bench(
                 if (conditions.topology().needsRelays()) {
                     conditions.topology().delay(cluster.relays(), shape.nodes());
                 }
-                cluster.start();
+                replicas = cluster.start().replicas();
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }
@@ -105,7 +106,7 @@ record Bench(
             }
             return new Result(
                     report,
-                    Costs.measure(usage, report, workload.durationS()),
+                    Costs.measure(usage, report, workload.durationS(), replicas),
                     PathCosts.measure(
                             path.growth(),
                             path.segmentsPerS(),

@@ -11,7 +11,6 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.CpuSet;
-import pay.tessaly.cli.local.Founding.Shape;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Tools;
 import pay.tessaly.load.report.Figure;
@@ -41,7 +40,7 @@ record Costs(
     private static final double MEBIBYTE = 1 << 20;
     private static final double END = Double.MAX_VALUE;
 
-    static Costs measure(UsageSampler usage, Report report, double durationS) {
+    static Costs measure(UsageSampler usage, Report report, double durationS, int replicas) {
         double fromS = report.figure(Figure.MEASURED_FROM_S);
         double toS = report.figure(Figure.MEASURED_TO_S);
         ToDoubleFunction<UsageHistory> cores = process -> process.cpuSeconds(fromS, toS) / (toS - fromS);
@@ -62,7 +61,7 @@ record Costs(
                         .toList(),
                 usage.gateway().peakResidentBytes(0, END),
                 usage.load().peakResidentBytes(0, END),
-                (double) diskBytes / Shape.REPLICAS / report.figure(Figure.ACCEPTED),
+                (double) diskBytes / replicas / report.figure(Figure.ACCEPTED),
                 disk);
     }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.cluster.placement.Shard;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,17 +20,39 @@ public final class Founding {
     private final long startNanos = System.nanoTime();
     private long lastProgressNanos = startNanos;
 
-    /** Shard counts that are left out are chosen by the cluster. */
+    /** Counts that are left out are chosen by the cluster. */
     public record Shape(
             int nodes,
             @Nullable Integer checkoutShards,
-            @Nullable Integer ledgerShards) {
-        public static final int REPLICAS = 3;
-        public static final Shape SMALLEST = new Shape(REPLICAS, null, null);
+            @Nullable Integer ledgerShards,
+            @Nullable Integer replicas,
+            @Nullable Integer directoryReplicas) {
+        public static final Shape SMALLEST = new Shape(Shard.MIN_REPLICAS, null, null);
 
         public Shape {
-            if (nodes < REPLICAS) {
+            if (nodes < Shard.MIN_REPLICAS) {
                 throw new CommandFailure("--nodes must be at least 3, since each shard has three replicas");
+            }
+            check("--replicas", replicas, nodes);
+            check("--directory-replicas", directoryReplicas, nodes);
+        }
+
+        public Shape(int nodes, @Nullable Integer checkoutShards, @Nullable Integer ledgerShards) {
+            this(nodes, checkoutShards, ledgerShards, null, null);
+        }
+
+        /** As many nodes as replicas, three unless given. */
+        public static Shape fullyReplicated(@Nullable Integer replicas) {
+            int nodes = replicas == null ? Shard.MIN_REPLICAS : Math.max(replicas, Shard.MIN_REPLICAS);
+            return new Shape(nodes, null, null, replicas, null);
+        }
+
+        private static void check(String option, @Nullable Integer count, int nodes) {
+            if (count != null && count != Shard.MIN_REPLICAS && count != Shard.MAX_REPLICAS) {
+                throw new CommandFailure(option + " must be 3 or 5, not " + count);
+            }
+            if (count != null && count > nodes) {
+                throw new CommandFailure(option + " " + count + " needs --nodes " + count + " or more");
             }
         }
 
@@ -41,11 +64,17 @@ public final class Founding {
             if (ledgerShards != null) {
                 body.put("ledger_shards", ledgerShards);
             }
+            if (replicas != null) {
+                body.put("replicas", replicas);
+            }
+            if (directoryReplicas != null) {
+                body.put("directory_replicas", directoryReplicas);
+            }
             return body.toString();
         }
     }
 
-    public record Outcome(boolean created, String cluster) {}
+    public record Outcome(boolean created, String cluster, Survival survival) {}
 
     public interface Call {
         Answer send() throws InterruptedException;
@@ -65,7 +94,7 @@ public final class Founding {
             throw new CommandFailure("the answer to init didn't come from a Tessaly Pay node");
         }
         return new Outcome(
-                answer.path("created").asBoolean(), answer.path("cluster").asString());
+                answer.path("created").asBoolean(), answer.path("cluster").asString(), new Survival(answer));
     }
 
     public void awaitReady(AdminClient node) throws InterruptedException {

@@ -63,7 +63,8 @@ public final class LocalCluster implements Closeable {
         }
 
         public static Spec plain(Path folder, Ports ports, Secrets secrets) {
-            return new Spec(folder, Shape.SMALLEST, ports, secrets, null, Duration.ofHours(24), false, true);
+            Shape shape = Shape.fullyReplicated(ports.nodes());
+            return new Spec(folder, shape, ports, secrets, null, Duration.ofHours(24), false, true);
         }
     }
 
@@ -108,14 +109,15 @@ public final class LocalCluster implements Closeable {
     }
 
     /** Starts every process, founds the cluster unless its data exists, and returns once every node is ready. */
-    public void start() throws InterruptedException {
+    public Survival start() throws InterruptedException {
         processes().forEach(Child::start);
         Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
-        founding.init(admin(nodes.getFirst()), spec.shape());
+        Survival survival = founding.init(admin(nodes.getFirst()), spec.shape()).survival();
         for (LocalNode node : nodes) {
             founding.awaitReady(admin(node));
         }
         founding.awaitGateway(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
+        return survival;
     }
 
     /** Starts one more node, which the ports must have room for. */

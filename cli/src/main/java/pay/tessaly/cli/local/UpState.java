@@ -7,7 +7,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
-import pay.tessaly.cli.local.Founding.Shape;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -28,9 +27,9 @@ public record UpState(int version, Ports ports, Secrets secrets) {
         return Optional.of(folder.resolve(FILE_NAME)).filter(Files::exists).map(UpState::load);
     }
 
-    public static UpState loadOrCreate(Path folder) throws IOException {
+    public static UpState loadOrCreate(Path folder, int nodes) throws IOException {
         Optional<UpState> saved = find(folder);
-        return saved.isPresent() ? saved.get() : create(folder, Ports.usual(Shape.SMALLEST.nodes()));
+        return saved.isPresent() ? saved.get() : create(folder, Ports.usual(nodes));
     }
 
     public static UpState create(Path folder, Ports ports) throws IOException {

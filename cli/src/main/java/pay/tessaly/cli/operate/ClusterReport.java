@@ -8,7 +8,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import pay.tessaly.cli.local.Survival;
 import pay.tessaly.cli.remote.Table;
+import pay.tessaly.cluster.placement.Shard;
 import tools.jackson.databind.JsonNode;
 
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
@@ -29,7 +31,7 @@ public record ClusterReport(JsonNode json) {
                 || node.equals(shard.path("move").path("from").asString("")));
     }
 
-    /** Whether every shard has a leader and three current replicas. */
+    /** Whether every shard has a leader and only current replicas. */
     public boolean isHealthy() {
         return shards().allMatch(ClusterReport::isWhole);
     }
@@ -70,6 +72,7 @@ public record ClusterReport(JsonNode json) {
             out.println(
                     "Leaders are kept in the zone " + json().path("leader_zone").asString() + ".");
         }
+        new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))
@@ -84,6 +87,17 @@ public record ClusterReport(JsonNode json) {
                 shards().filter(shard -> shard.has("leader") && !isWhole(shard)).count(),
                 shards().filter(shard -> shard.has("move")).count());
         printSome(new Outage(this).advice(), out);
+    }
+
+    /** Empty while no shard is short of a replica. */
+    private String marginNow() {
+        long spare = shards().mapToLong(shard -> {
+                    List<String> states = texts(shard.path("replica_states"));
+                    return states.stream().filter("current"::equals).count() - Shard.majorityOf(states.size());
+                })
+                .min()
+                .orElse(0);
+        return isHealthy() ? "" : " Right now it can spare " + (spare > 0 ? spare + " more." : "no node.");
     }
 
     private static Stream<String> failingChecks(JsonNode node) {

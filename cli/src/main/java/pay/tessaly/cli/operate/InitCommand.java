@@ -34,6 +34,7 @@ public final class InitCommand implements Callable<Integer> {
                         ? "Founded cluster " + outcome.cluster() + "."
                         : "Cluster " + outcome.cluster() + " exists already; nothing was changed.");
         founding.awaitReady(node);
+        outcome.survival().describe().ifPresent(System.out::println);
         System.out.println("Every shard is serving.");
         return 0;
     }

@@ -85,9 +85,11 @@ public final class Directory implements StateMachine {
                 .map(member -> member.equals(node) ? node.with(state) : member)
                 .toList();
         for (String kind : now.kinds()) {
+            int replicas = now.shards(kind).getFirst().replicas();
             if (node.mayHost(kind)
-                    && members.stream().filter(member -> member.mayHost(kind)).count() < Shard.REPLICAS) {
-                return "fewer than three nodes would be left for the " + kind + " shards; add a node first";
+                    && members.stream().filter(member -> member.mayHost(kind)).count() < replicas) {
+                return "fewer than " + Shard.inWords(replicas) + " nodes would be left for the " + kind
+                        + " shards; add a node first";
             }
         }
         adopt(now.next(true, members, now.shards()));

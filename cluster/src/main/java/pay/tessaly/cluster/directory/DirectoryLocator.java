@@ -73,7 +73,7 @@ final class DirectoryLocator {
         rumoured.clear();
         asked.addAll(seeds);
         asked.addAll(claimedAddresses());
-        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+        for (int replicaId = 0; replicaId < listed.shard(Shard.DIRECTORY_ID).replicas(); replicaId++) {
             asked.add(listed.address(Shard.DIRECTORY_ID, replicaId));
         }
         asked.remove(self.address());

@@ -15,11 +15,26 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.cluster.plan.Layout;
 
-/** What {@code init} asks for: how many nodes to wait for, and how many shards of each kind, or 0 to let it choose. */
-public record Founding(int nodes, List<Kind> kinds) implements Encodable {
+/** What {@code init} asks for: how many nodes to wait for, and how many replicas and shards of each kind, or 0 to let it choose. */
+public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implements Encodable {
 
     /** @param maxChosen the most shards of this kind that are made unless asked for */
     public record Kind(String name, int shards, int maxChosen) {}
+
+    /** How many each shard has, and how many the directory. Neither can change later. */
+    public record Replicas(int shards, int directory) {
+        public static final Replicas CHOSEN = new Replicas(0, 0);
+
+        int ofShards() {
+            return shards > 0 ? shards : Shard.MIN_REPLICAS;
+        }
+
+        /** The directory carries no payments, so five cost it next to nothing. */
+        int ofDirectory(int nodes) {
+            int chosen = nodes >= Shard.MAX_REPLICAS ? Shard.MAX_REPLICAS : Shard.MIN_REPLICAS;
+            return directory > 0 ? directory : chosen;
+        }
+    }
 
     /** Why these nodes can't found a cluster yet, or empty. */
     String obstacle(Collection<Member> members) {
@@ -33,8 +48,8 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
             return members.size() + " of " + nodes + " nodes have joined";
         }
         return kinds.stream()
-                .filter(kind -> hosts(members, kind.name).size() < Shard.REPLICAS)
-                .map(kind -> "fewer than three nodes have the role " + kind.name)
+                .filter(kind -> hosts(members, kind.name).size() < replicas.ofShards())
+                .map(kind -> "fewer than " + Shard.inWords(replicas.ofShards()) + " nodes have the role " + kind.name)
                 .findFirst()
                 .orElse("");
     }
@@ -42,13 +57,14 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
     public Placement place(long clusterId, Collection<Member> members) {
         Map<String, String> settings = new TreeMap<>();
         Layout layout = new Layout(members);
-        layout.add(Shard.DIRECTORY_KIND, 1);
+        layout.add(Shard.DIRECTORY_KIND, 1, replicas.ofDirectory(members.size()));
         for (Kind kind : kinds) {
             int suited = Layout.suitedCount(hosts(members, kind.name));
             if (kind.shards > 0) {
                 settings.put(Splits.countSetting(kind.name), Integer.toString(kind.shards));
             }
-            layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen));
+            layout.add(
+                    kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), replicas.ofShards());
         }
         return new Placement(clusterId, 1, false, members, layout.shards(), settings);
     }
@@ -63,9 +79,14 @@ public record Founding(int nodes, List<Kind> kinds) implements Encodable {
                 .list(
                         kinds,
                         (kind, to) -> to.text(kind.name).number(kind.shards).number(kind.maxChosen));
+        if (!replicas.equals(Replicas.CHOSEN)) {
+            out.number(replicas.shards).number(replicas.directory);
+        }
     }
 
     static Founding read(Decoder in) {
-        return new Founding(in.count(), in.list(from -> new Kind(from.text(), from.count(), from.count())));
+        int nodes = in.count();
+        List<Kind> kinds = in.list(from -> new Kind(from.text(), from.count(), from.count()));
+        return new Founding(nodes, in.remaining() > 0 ? new Replicas(in.count(), in.count()) : Replicas.CHOSEN, kinds);
     }
 }

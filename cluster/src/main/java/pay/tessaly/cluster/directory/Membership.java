@@ -133,9 +133,9 @@ public final class Membership {
                 greet(seeds);
             }
         } else if (renewal.trailsDirectory()) {
-            ping(reactor.view()
-                    .placement()
-                    .address(Shard.DIRECTORY_ID, reactor.loop().random().nextInt(Shard.REPLICAS)));
+            Placement placement = reactor.view().placement();
+            int replicas = placement.shard(Shard.DIRECTORY_ID).replicas();
+            ping(placement.address(Shard.DIRECTORY_ID, reactor.loop().random().nextInt(replicas)));
         }
     }
 

@@ -22,15 +22,17 @@ public final class Refounding {
     /** @throws IllegalArgumentException if these members can't hold the shards */
     public Refounding(Placement old, long clusterId, List<Member> members, Map<String, String> addedSettings) {
         Founding founding = new Founding(
-                Shard.REPLICAS,
+                Shard.MIN_REPLICAS,
+                replicasLike(old, members),
                 old.shards().stream()
                         .map(Shard::kind)
                         .distinct()
                         .filter(kind -> !kind.equals(Shard.DIRECTORY_KIND))
                         .map(kind -> new Founding.Kind(kind, old.shards(kind).size(), 0))
                         .toList());
-        String obstacle =
-                members.size() < Shard.REPLICAS ? "a cluster needs at least three nodes" : founding.obstacle(members);
+        String obstacle = members.size() < Shard.MIN_REPLICAS
+                ? "a cluster needs at least three nodes"
+                : founding.obstacle(members);
         if (!obstacle.isEmpty()) {
             throw new IllegalArgumentException(obstacle);
         }
@@ -51,6 +53,19 @@ public final class Refounding {
         // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
         placement =
                 new Placement(clusterId, 1, true, members, shards, settings).at(ClusterLevel.at(FeatureLevel.LATEST));
+    }
+
+    /** As many as before, unless there are too few nodes for five. */
+    private static Founding.Replicas replicasLike(Placement old, List<Member> members) {
+        boolean hasRoom = old.kinds().stream()
+                .allMatch(kind ->
+                        members.stream().filter(member -> member.mayHost(kind)).count()
+                                >= old.shards(kind).getFirst().replicas());
+        return hasRoom
+                ? new Founding.Replicas(
+                        old.shards().getLast().replicas(),
+                        old.shard(Shard.DIRECTORY_ID).replicas())
+                : new Founding.Replicas(Shard.MIN_REPLICAS, 0);
     }
 
     public Placement placement() {

@@ -9,7 +9,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * Where one Raft group lives. Its members are always replicas 0, 1 and 2; a replica moves when its id is assigned to another
+ * Where one Raft group lives. Its members are replicas 0 to 2, or 0 to 4, for good; a replica moves when its id is assigned to another
  * node under a higher epoch.
  *
  * @param index its number among the shards of its kind, which decides its range of hashes
@@ -22,7 +22,8 @@ public record Shard(
         List<ReplicaAssignment> assignments,
         int preferred,
         @Nullable Move move) implements Encodable {
-    public static final int REPLICAS = 3;
+    public static final int MIN_REPLICAS = 3;
+    public static final int MAX_REPLICAS = 5;
     public static final int NO_REPLICA_ID = -1;
     public static final int DIRECTORY_ID = 0;
     public static final String DIRECTORY_KIND = "directory";
@@ -38,6 +39,28 @@ public record Shard(
      */
     public record Move(int replicaId, String from, String to, long ticket) {}
 
+    public int replicas() {
+        return assignments.size();
+    }
+
+    public int majority() {
+        return majorityOf(replicas());
+    }
+
+    public static int majorityOf(int replicas) {
+        return replicas / 2 + 1;
+    }
+
+    /** How many of so many replicas may be down, or lose their data, at once. */
+    public static int minorityOf(int replicas) {
+        return replicas - majorityOf(replicas);
+    }
+
+    /** For messages. */
+    public static String inWords(int replicas) {
+        return replicas == MIN_REPLICAS ? "three" : "five";
+    }
+
     public String node(int replicaId) {
         return assignments.get(replicaId).node;
     }
@@ -47,9 +70,9 @@ public record Shard(
         return move != null && move.replicaId == replicaId ? move.to : node(replicaId);
     }
 
-    /** The other two replicas. */
+    /** The other replicas. */
     public IntStream peers(int replicaId) {
-        return IntStream.of((replicaId + 1) % REPLICAS, (replicaId + 2) % REPLICAS);
+        return IntStream.range(1, replicas()).map(step -> (replicaId + step) % replicas());
     }
 
     public Shard preferring(int replicaId) {
@@ -69,11 +92,11 @@ public record Shard(
 
     /** A number for the replica and its epoch, above 0. */
     public int assignmentNumber(int replicaId) {
-        return assignments.get(replicaId).epoch * REPLICAS + replicaId;
+        return assignments.get(replicaId).epoch * replicas() + replicaId;
     }
 
     public int replicaIdOf(String node) {
-        int replicaId = REPLICAS - 1;
+        int replicaId = replicas() - 1;
         while (replicaId > NO_REPLICA_ID && !assignments.get(replicaId).node.equals(node)) {
             replicaId--;
         }
@@ -89,10 +112,15 @@ public record Shard(
         return move != null && move.to.equals(node);
     }
 
-    /** The replicas in the order in which they should lead. It varies, so that a dead node's shards go to both peers. */
+    /** The replicas in the order in which they should lead. It varies, so that a dead node's shards go to all its peers. */
     public List<Integer> succession() {
-        int step = 1 + index / REPLICAS % 2;
-        return List.of(preferred, (preferred + step) % REPLICAS, (preferred + 2 * step) % REPLICAS);
+        // Three and five are prime, so any step visits every replica.
+        int step = 1 + index / replicas() % (replicas() - 1);
+        Integer[] order = new Integer[replicas()];
+        for (int turn = 0; turn < order.length; turn++) {
+            order[turn] = (preferred + turn * step) % order.length;
+        }
+        return List.of(order);
     }
 
     @Override

@@ -22,13 +22,13 @@ public final class Layout {
         members.forEach(member -> this.members.put(member.name(), member));
     }
 
-    /** At least three members must have the role. */
-    public void add(String kind, int count) {
+    /** At least as many members as replicas must have the role. */
+    public void add(String kind, int count, int replicas) {
         Hosts hosts = new Hosts(
                 members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier);
         List<Shard> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            added.add(shard(shards.size() + index, kind, index, Shard.REPLICAS, hosts));
+            added.add(shard(shards.size() + index, kind, index, replicas, hosts));
         }
         added.forEach(shard -> shard.assignments().forEach(assignment -> earlier.add(assignment.node(), 1)));
         shards.addAll(added);

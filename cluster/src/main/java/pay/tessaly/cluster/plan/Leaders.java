@@ -67,7 +67,7 @@ final class Leaders {
         this.shards = new ArrayList<>(shards);
         this.mayLead = mayLead;
         places = shards.stream()
-                .map(shard -> IntStream.range(0, Shard.REPLICAS)
+                .map(shard -> IntStream.range(0, shard.replicas())
                         .mapToObj(replicaId -> placeOf.apply(shard, replicaId))
                         .toList())
                 .toList();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
@@ -22,8 +23,10 @@ record Moves(Health health) {
             return isCurrent(shard, move.replicaId()) ? shard.moving(null) : shard;
         }
         if (!mayTake.test(move.to())
-                || shard.peers(move.replicaId())
-                        .anyMatch(peer -> !health.of(shard.node(peer)).isAlive())) {
+                || !hasPeersToMove(
+                        shard,
+                        move.replicaId(),
+                        peer -> health.of(shard.node(peer)).isAlive())) {
             return shard.moving(null);
         }
         if (!maySwitch(shard, move)) {
@@ -37,7 +40,7 @@ record Moves(Health health) {
                 .moving(new Shard.Move(move.replicaId(), move.from(), move.to(), ticket));
     }
 
-    /** The new host may count as damaged until it has caught up, and a shard can bear only one such replica. */
+    /** The new host may count as damaged until it has caught up, so a majority must be sound without it. */
     private boolean maySwitch(Shard shard, Shard.Move move) {
         ReplicaStatus copy = health.replica(move.to(), shard.id());
         ReplicaStatus old = health.replica(shard.node(move.replicaId()), shard.id());
@@ -50,7 +53,13 @@ record Moves(Health health) {
     }
 
     boolean arePeersCurrent(Shard shard, int replicaId) {
-        return shard.peers(replicaId).allMatch(peer -> isCurrent(shard, peer));
+        return hasPeersToMove(shard, replicaId, peer -> isCurrent(shard, peer));
+    }
+
+    /** A move that can wait does so for every peer. One from a node that is down can't, as a second may be down for good too. */
+    private boolean hasPeersToMove(Shard shard, int replicaId, IntPredicate sound) {
+        int needed = health.of(shard.node(replicaId)).isAlive() ? shard.replicas() - 1 : shard.majority();
+        return shard.peers(replicaId).filter(sound).count() >= needed;
     }
 
     boolean isCurrent(Shard shard, int replicaId) {
@@ -62,13 +71,13 @@ record Moves(Health health) {
                 && health.of(assignment.node()) == Health.Presence.STEADY;
     }
 
-    /** Whether both peers run, and one of them can't start without this replica. */
+    /** Whether a majority run, and one of them can't start without this replica. */
     boolean arePeersWaitingFor(Shard shard, int replicaId) {
         List<ReplicaStatus> peers = shard.peers(replicaId)
                 .mapToObj(peer -> health.replica(shard.node(peer), shard.id()))
                 .filter(Objects::nonNull)
                 .toList();
-        return peers.size() == Shard.REPLICAS - 1
+        return peers.size() >= shard.majority()
                 && peers.stream().anyMatch(peer -> peer.state() == ReplicaStatus.State.WAITING_FOR_PEERS);
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.raft;
 
 import java.util.ArrayDeque;
+import pay.tessaly.cluster.placement.Shard;
 
 /**
  * Proves to a leader that it still led at some moment, with no clock: Raft's read index. The library's own allows one at a
@@ -8,11 +9,18 @@ import java.util.ArrayDeque;
  *
  * <p>Each task takes the next number. Every append bears the newest number as it leaves, and its answer repeats it. An
  * answer in the leader's term with a task's number, or a later one, was therefore given after the task came, by a follower
- * that had voted in no later term. With the leader that is a majority, so nobody else had been elected.
+ * that had voted in no later term. Once such followers and the leader are a majority, nobody else had been elected.
  */
 final class Confirmations {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final Progress answered;
+    private final int followersNeeded;
     private long newest;
+
+    Confirmations(int replicas) {
+        answered = new Progress(replicas);
+        followersNeeded = Shard.majorityOf(replicas) - 1;
+    }
 
     void add(Runnable task) {
         newest++;
@@ -24,7 +32,9 @@ final class Confirmations {
     }
 
     /** The answer must be in this leader's term, and from a follower that counts. */
-    void onAnswer(long number) {
+    void onAnswer(int follower, long answeredWith) {
+        answered.raise(follower, answeredWith);
+        long number = answered.reachedBy(followersNeeded, _ -> true);
         while (!waiting.isEmpty() && newest - waiting.size() < number) {
             waiting.remove().run();
         }
@@ -32,5 +42,6 @@ final class Confirmations {
 
     void clear() {
         waiting.clear();
+        answered.clear();
     }
 }

@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.raft;
 
 import java.util.Arrays;
-import pay.tessaly.cluster.placement.Shard;
 
 /** What a leader has heard from each of the other replicas. */
 final class Followers {
@@ -9,14 +8,18 @@ final class Followers {
     private static final long KEEP_FOR_SILENT_MS = 3000;
 
     private final int ownReplicaId;
-    private final long[] acknowledged = new long[Shard.REPLICAS];
-    private final long[] acknowledgedMs = new long[Shard.REPLICAS];
-    private final long[] spokeMs = new long[Shard.REPLICAS];
-    private final long[] answeredMs = new long[Shard.REPLICAS];
+    private final long[] acknowledged;
+    private final long[] acknowledgedMs;
+    private final long[] spokeMs;
+    private final long[] answeredMs;
     private long listeningSinceMs;
 
-    Followers(int ownReplicaId) {
+    Followers(int ownReplicaId, int replicas) {
         this.ownReplicaId = ownReplicaId;
+        acknowledged = new long[replicas];
+        acknowledgedMs = new long[replicas];
+        spokeMs = new long[replicas];
+        answeredMs = new long[replicas];
         Arrays.fill(answeredMs, Long.MIN_VALUE);
     }
 
@@ -57,7 +60,7 @@ final class Followers {
     /** The index up to which no follower that is still about needs anything. */
     long unneededUpTo(long nowMs) {
         long index = Long.MAX_VALUE;
-        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+        for (int replicaId = 0; replicaId < acknowledged.length; replicaId++) {
             if (replicaId != ownReplicaId && nowMs - spokeMs[replicaId] < KEEP_FOR_SILENT_MS) {
                 index = Math.min(index, acknowledged[replicaId]);
             }

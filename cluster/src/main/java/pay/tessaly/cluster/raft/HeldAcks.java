@@ -2,20 +2,19 @@ package pay.tessaly.cluster.raft;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
- * The library takes a leader's own copy for durable, and so commits on one acknowledgement. This holds each back until its
- * entry is on a second disk: the leader's, or the other follower's.
+ * The library takes a leader's own copy for durable, and so commits on one acknowledgement fewer than a majority. This holds
+ * each back until its entry is on the leader's disk, or on those of a majority that are all followers.
  *
- * <p>A commit on the two followers is a commit on a majority like any other. A leader that then loses power comes back as a
+ * <p>A commit on followers alone is a commit on a majority like any other. A leader that then loses power comes back as a
  * replica that lags, and the restart rule gives it the followers' log as its floor. While a replica is out of the quorums, its
- * disk doesn't count here either, so every commit is on both of the others.
+ * disk doesn't count here either, so every commit is on a majority of the others.
  */
 final class HeldAcks {
     /** A leader whose disk is further behind commits nothing more, so that its backlog is bounded and a stall deposes it. */
@@ -25,28 +24,28 @@ final class HeldAcks {
 
     private record Ack(long index, Runnable deliver) {}
 
-    private final int ownReplicaId;
+    private final int majority;
     private final Loop loop;
     private final ShardLog log;
-    private final BooleanSupplier allCount;
+    private final IntPredicate counts;
     private final ArrayDeque<Write> unsynced = new ArrayDeque<>();
     private final List<Ack> held = new ArrayList<>();
-    private final long[] acknowledged = new long[Shard.REPLICAS];
+    private final Progress acknowledged;
     private long syncedIndex;
 
-    HeldAcks(int ownReplicaId, Loop loop, ShardLog log, BooleanSupplier allCount) {
-        this.ownReplicaId = ownReplicaId;
+    HeldAcks(int replicas, Loop loop, ShardLog log, IntPredicate counts) {
+        majority = Shard.majorityOf(replicas);
+        acknowledged = new Progress(replicas);
         this.loop = loop;
         this.log = log;
-        this.allCount = allCount;
+        this.counts = counts;
     }
 
     /** Its term as leader has begun or ended. */
     void reset() {
         unsynced.clear();
         held.clear();
-        Arrays.fill(acknowledged, 0);
-        acknowledged[ownReplicaId] = Long.MAX_VALUE;
+        acknowledged.clear();
         syncedIndex = 0;
         onWritten();
     }
@@ -57,7 +56,7 @@ final class HeldAcks {
     }
 
     void offer(int from, long index, Runnable deliver) {
-        acknowledged[from] = Math.max(acknowledged[from], index);
+        acknowledged.raise(from, index);
         held.add(new Ack(index, deliver));
         release();
         if (!held.isEmpty()) {
@@ -69,7 +68,7 @@ final class HeldAcks {
         while (!unsynced.isEmpty() && log.isDurable(unsynced.getFirst().walPosition)) {
             syncedIndex = unsynced.remove().index;
         }
-        long safeIndex = unsynced.isEmpty() ? Long.MAX_VALUE : Math.max(syncedIndex, onAllFollowers());
+        long safeIndex = unsynced.isEmpty() ? Long.MAX_VALUE : Math.max(syncedIndex, onFollowersAlone());
         for (int next = 0; next < held.size(); ) {
             if (held.get(next).index <= safeIndex) {
                 held.remove(next).deliver.run();
@@ -79,14 +78,8 @@ final class HeldAcks {
         }
     }
 
-    private long onAllFollowers() {
-        if (loop.nowMs() - unsynced.getFirst().atMs > MAX_DISK_LAG_MS || !allCount.getAsBoolean()) {
-            return 0;
-        }
-        long least = Long.MAX_VALUE;
-        for (long index : acknowledged) {
-            least = Math.min(least, index);
-        }
-        return least;
+    private long onFollowersAlone() {
+        boolean diskLags = loop.nowMs() - unsynced.getFirst().atMs > MAX_DISK_LAG_MS;
+        return diskLags ? 0 : acknowledged.reachedBy(majority, counts);
     }
 }

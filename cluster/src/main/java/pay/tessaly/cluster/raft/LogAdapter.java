@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.raft;
 
-import static pay.tessaly.cluster.raft.RaftCodec.MEMBERS;
 import static pay.tessaly.cluster.raft.RaftCodec.MODELS;
 
 import io.microraft.RaftEndpoint;
@@ -25,7 +24,7 @@ record LogAdapter(ShardLog log) implements RaftStore {
     static final Object MARKER = "marker";
 
     /** The state to start from: all that is applied counts as a snapshot, and the term's vote as spent. */
-    RestoredRaftState restore(RaftEndpoint self) {
+    RestoredRaftState restore(RaftEndpoint self, RaftGroupMembersView members) {
         LogPosition applied = log.applied();
         SnapshotChunk chunk = MODELS.createSnapshotChunkBuilder()
                 .setTerm(applied.term())
@@ -33,20 +32,20 @@ record LogAdapter(ShardLog log) implements RaftStore {
                 .setOperation(MARKER)
                 .setSnapshotChunkIndex(0)
                 .setSnapshotChunkCount(1)
-                .setGroupMembersView(MEMBERS)
+                .setGroupMembersView(members)
                 .build();
         SnapshotEntry snapshot = MODELS.createSnapshotEntryBuilder()
                 .setTerm(applied.term())
                 .setIndex(applied.index())
                 .setSnapshotChunks(List.of(chunk))
-                .setGroupMembersView(MEMBERS)
+                .setGroupMembersView(members)
                 .build();
         return new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(self)
                         .setVoting(true)
                         .build(),
-                MEMBERS,
+                members,
                 MODELS.createRaftTermPersistentStateBuilder()
                         .setTerm(log.term())
                         .setVotedFor(self)

@@ -25,11 +25,6 @@ import pay.tessaly.cluster.store.LogPosition;
 /** MicroRaft's messages and their binary form. A snapshot travels as its position only; the state goes apart from it. */
 final class RaftCodec {
     static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
-    static final RaftGroupMembersView MEMBERS = MODELS.createRaftGroupMembersViewBuilder()
-            .setLogIndex(0)
-            .setMembers(ReplicaId.ALL)
-            .setVotingMembers(ReplicaId.ALL)
-            .build();
 
     /** Messages are addressed by shard already, so the library's own group id carries nothing. */
     static final String GROUP = "shard";
@@ -45,6 +40,15 @@ final class RaftCodec {
     private static final int TAKE_OVER = 8;
 
     private RaftCodec() {}
+
+    static RaftGroupMembersView members(int replicas) {
+        List<RaftEndpoint> members = ReplicaId.ALL.subList(0, replicas);
+        return MODELS.createRaftGroupMembersViewBuilder()
+                .setLogIndex(0)
+                .setMembers(members)
+                .setVotingMembers(members)
+                .build();
+    }
 
     /** @param confirmation the number that a leader's request bears: see {@link Confirmations} */
     static void write(RaftMessage message, long confirmation, Encoder out) {
@@ -89,7 +93,7 @@ final class RaftCodec {
         }
     }
 
-    static RaftMessage read(RaftEndpoint from, Decoder in) {
+    static RaftMessage read(RaftEndpoint from, int replicas, Decoder in) {
         int term = in.count();
         int tag = in.count();
         return switch (tag) {
@@ -107,7 +111,7 @@ final class RaftCodec {
                         .build();
             case APPENDED -> appended(from, term, in.number(), in.number(), in.number());
             case NOT_APPENDED -> notAppended(from, term, in.number(), in.number(), in.number());
-            case SNAPSHOT -> snapshot(from, term, LogPosition.read(in), in.number(), in.number());
+            case SNAPSHOT -> snapshot(from, replicas, term, LogPosition.read(in), in.number(), in.number());
             case PRE_VOTE ->
                 MODELS.createPreVoteRequestBuilder()
                         .setGroupId(GROUP)
@@ -143,7 +147,7 @@ final class RaftCodec {
         };
     }
 
-    static RaftMessage snapshot(RaftEndpoint from, int term, LogPosition at, long query, long flow) {
+    static RaftMessage snapshot(RaftEndpoint from, int replicas, int term, LogPosition at, long query, long flow) {
         return MODELS.createInstallSnapshotRequestBuilder()
                 .setGroupId(GROUP)
                 .setSender(from)
@@ -155,7 +159,7 @@ final class RaftCodec {
                 .setSenderLeader(true)
                 .setTotalSnapshotChunkCount(1)
                 .setSnapshottedMembers(List.of(from))
-                .setGroupMembersView(MEMBERS)
+                .setGroupMembersView(members(replicas))
                 .build();
     }
 
@@ -220,7 +224,8 @@ final class RaftCodec {
                 .build();
     }
 
-    static RaftMessage notAppended(RaftEndpoint from, int term, long nextIndex, long query, long flow) {
+    static AppendEntriesFailureResponse notAppended(
+            RaftEndpoint from, int term, long nextIndex, long query, long flow) {
         return MODELS.createAppendEntriesFailureResponseBuilder()
                 .setGroupId(GROUP)
                 .setSender(from)

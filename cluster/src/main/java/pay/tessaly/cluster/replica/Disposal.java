@@ -18,7 +18,7 @@ import pay.tessaly.cluster.store.ShardStore;
 
 /**
  * Decides when a copy that the placement no longer lists may be deleted. A placement can be another history's, so its
- * word is not enough. Each of the three assignments must confirm that it is current, that it has committed all that this copy
+ * word is not enough. Each of the assignments must confirm that it is current, that it has committed all that this copy
  * has and nothing else in its place, and that its own placement doesn't list this node either.
  */
 final class Disposal {
@@ -46,15 +46,15 @@ final class Disposal {
             asked = shard.involves(node) ? null : shard;
         }
         if (asked != null
-                && confirmed.size() < Shard.REPLICAS
+                && confirmed.size() < shard.replicas()
                 && unanswered == 0
                 && reactor.loop().nowMs() >= nextMs
                 && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             nextMs = reactor.loop().nowMs() + RETRY_MS;
             confirmed.clear();
-            IntStream.range(0, Shard.REPLICAS).forEach(replicaId -> ask(shard, replicaId));
+            IntStream.range(0, shard.replicas()).forEach(replicaId -> ask(shard, replicaId));
         }
-        return confirmed.size() == Shard.REPLICAS;
+        return confirmed.size() == shard.replicas();
     }
 
     private void ask(Shard shard, int replicaId) {

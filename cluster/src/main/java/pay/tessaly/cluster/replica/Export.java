@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -95,7 +94,7 @@ final class Export {
                                 ? new Answer.Ok(new byte[0])
                                 : Answer.unavailable("keep that copy"));
             case SNAPSHOT -> {
-                if (snapshots.size() >= Shard.REPLICAS) {
+                if (snapshots.size() >= view.placement().shard(shard).replicas()) {
                     snapshots.remove(Collections.min(snapshots.keySet()));
                 }
                 Snapshot snapshot =

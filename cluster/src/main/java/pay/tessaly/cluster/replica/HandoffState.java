@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -25,10 +24,9 @@ record HandoffState(
     /** It has to fit in a packet. A replica that is further behind leaves none. */
     private static final int MAX_BYTES = 4 << 20;
 
-    static @Nullable HandoffState of(int replicaId, int epoch, ShardLog log) {
+    static @Nullable HandoffState of(int replicaId, int epoch, int replicas, ShardLog log) {
         List<LogItem> unapplied = log.unapplied();
-        List<Integer> epochs =
-                IntStream.range(0, Shard.REPLICAS).mapToObj(log::epoch).toList();
+        List<Integer> epochs = IntStream.range(0, replicas).mapToObj(log::epoch).toList();
         return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
                 ? null
                 : new HandoffState(replicaId, epoch, log.term(), epochs, log.applied(), unapplied, log.mark());
@@ -48,7 +46,7 @@ record HandoffState(
                     .filter(item -> item.position().index() > base.index())
                     .forEach(log::append);
         }
-        for (int each = 0; each < Shard.REPLICAS; each++) {
+        for (int each = 0; each < epochs.size(); each++) {
             log.raiseEpoch(each, epochs.get(each));
         }
         return true;

@@ -5,7 +5,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Scrubber;
@@ -60,7 +59,7 @@ final class HistoryRepair {
 
     private void fetch(long position) {
         Placement placement = reactor.view().placement();
-        int replicaId = reactor.loop().random().nextInt(Shard.REPLICAS);
+        int replicaId = reactor.loop().random().nextInt(placement.shard(shard).replicas());
         if (placement.shard(shard).node(replicaId).equals(node)) {
             return;
         }

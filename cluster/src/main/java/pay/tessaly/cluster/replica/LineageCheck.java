@@ -19,7 +19,6 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.View;
@@ -123,7 +122,7 @@ public final class LineageCheck {
         if (placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
             placement.shards().stream()
                     .filter(shard -> shard.involves(self.name()))
-                    .forEach(shard -> IntStream.range(0, Shard.REPLICAS)
+                    .forEach(shard -> IntStream.range(0, shard.replicas())
                             .filter(replicaId -> !shard.node(replicaId).equals(self.name()))
                             .forEach(replicaId -> unansweredPeers.add(placement.address(shard.id(), replicaId))));
             toAsk.addAll(unansweredPeers);

@@ -25,7 +25,9 @@ final class PeerLink {
         STOPPING,
         MAY_STOP,
         /** To a replica that is out and gets no entries, so that it doesn't pass for current, and no other assignment moves. */
-        EXCLUDED;
+        EXCLUDED,
+        /** From a leader of five to a replica that is starting: see {@link FloorOffers}. */
+        FLOOR;
 
         static final List<Kind> ALL = List.of(values());
     }
@@ -33,17 +35,19 @@ final class PeerLink {
     private final Reactor reactor;
     private final ShardLog log;
     private final int shardId;
+    private final int replicas;
     private final int replicaId;
     private final int epoch;
     private final IntConsumer onMoved;
 
     /** @param onMoved told of each replica that turns out to have a new host */
-    PeerLink(Reactor reactor, ShardLog log, int shardId, int replicaId, int epoch, IntConsumer onMoved) {
+    PeerLink(Reactor reactor, ShardLog log, Shard shard, int replicaId, IntConsumer onMoved) {
         this.reactor = reactor;
         this.log = log;
-        this.shardId = shardId;
+        shardId = shard.id();
+        replicas = shard.replicas();
         this.replicaId = replicaId;
-        this.epoch = epoch;
+        epoch = shard.assignments().get(replicaId).epoch();
         this.onMoved = onMoved;
     }
 
@@ -63,7 +67,7 @@ final class PeerLink {
             reactor.messageBatcher()
                     .send(reactor.view().placement().address(shardId, to), Message.Type.PEER, shardId, out -> {
                         out.number(replicaId).number(to);
-                        for (int each = 0; each < Shard.REPLICAS; each++) {
+                        for (int each = 0; each < replicas; each++) {
                             out.number(log.epoch(each));
                         }
                         body.write(out.choice(kind));
@@ -72,7 +76,7 @@ final class PeerLink {
     }
 
     void broadcast(Kind kind, Encodable body) {
-        for (int peer = 0; peer < Shard.REPLICAS; peer++) {
+        for (int peer = 0; peer < replicas; peer++) {
             if (peer != replicaId) {
                 send(peer, kind, body);
             }
@@ -83,14 +87,14 @@ final class PeerLink {
     int open(Decoder message) {
         int from = message.count();
         int to = message.count();
-        if (from >= Shard.REPLICAS) {
+        if (from >= replicas) {
             throw MalformedException.unknown("slot", from);
         }
-        int[] epochs = new int[Shard.REPLICAS];
-        for (int each = 0; each < Shard.REPLICAS; each++) {
+        int[] epochs = new int[replicas];
+        for (int each = 0; each < replicas; each++) {
             epochs[each] = message.count();
         }
-        for (int each = 0; each < Shard.REPLICAS; each++) {
+        for (int each = 0; each < replicas; each++) {
             learnEpoch(each, epochs[each]);
         }
         // A message for this replica's last host is dropped too: it may answer something that this replica never said.

@@ -2,6 +2,8 @@ package pay.tessaly.cluster.replica;
 
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -14,6 +16,8 @@ import pay.tessaly.cluster.store.ShardLog;
  * taken out late, unless another replica is about to stop, and put back as soon as it answers.
  */
 final class QuorumKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
+
     /** Longer than a restart, a pause or a network's hiccup. */
     private static final long SILENT_MS = 20_000;
 
@@ -42,28 +46,46 @@ final class QuorumKeeper {
     @Nullable
     QuorumMark next(Consensus group, Shard shard) {
         QuorumMark mark = log.mark();
-        return switch (mark.stage()) {
-            case IN -> takeOut(group, shard);
-            case OUT -> isAnswering(group, mark.replicaId()) ? mark.next() : null;
-            case LEAVING, RETURNING -> mark.next();
-        };
+        for (QuorumMark.Absence absence : mark.absences()) {
+            if (absence.stage() != QuorumMark.Stage.OUT) {
+                return mark.advancing(absence);
+            }
+            if (isAnswering(group, absence.replicaId())) {
+                LOG.info("shard {} takes {} back into its quorums", shard.id(), shard.node(absence.replicaId()));
+                return mark.advancing(absence);
+            }
+        }
+        return takeOut(group, shard);
     }
 
     private @Nullable QuorumMark takeOut(Consensus group, Shard shard) {
         long limitMs = loop.nowMs() < hurryUntilMs ? SILENT_IN_HURRY_MS : SILENT_MS;
-        for (int silent = 0; silent < shard.assignments().size(); silent++) {
-            if (silent != replicaId && group.silentForMs(silent) >= limitMs && canDoWithout(silent, group, shard)) {
-                return new QuorumMark(QuorumMark.Stage.LEAVING, silent, log.term(), group.inherited());
+        QuorumMark mark = log.mark();
+        for (int silent = 0; silent < shard.replicas(); silent++) {
+            if (silent != replicaId && !mark.excludes(silent) && group.silentForMs(silent) >= limitMs) {
+                QuorumMark next = mark.with(
+                        new QuorumMark.Absence(QuorumMark.Stage.LEAVING, silent, log.term(), group.inherited()));
+                if (canGoOnUnder(next, group, shard)) {
+                    LOG.info("shard {} takes {} out of its quorums until it answers", shard.id(), shard.node(silent));
+                    return next;
+                }
             }
         }
         return null;
     }
 
-    /** An assignment's new host may have to wait until all the others are in, so nobody else is taken out during a move. */
-    private boolean canDoWithout(int silent, Consensus group, Shard shard) {
+    /** An assignment's new host may have to wait until a majority of the others are in, so a move leaves that many. */
+    private boolean canGoOnUnder(QuorumMark mark, Consensus group, Shard shard) {
         Shard.Move move = shard.move();
-        return (move == null || move.replicaId() == silent)
-                && replicaIdsBut(silent, shard).allMatch(other -> isAnswering(group, other));
+        long answering = IntStream.range(0, shard.replicas())
+                .filter(other -> !mark.excludes(other) && isAnswering(group, other))
+                .count();
+        return answering >= shard.majority()
+                && (move == null
+                        || shard.peers(move.replicaId())
+                                        .filter(peer -> !mark.excludes(peer))
+                                        .count()
+                                >= shard.majority());
     }
 
     private boolean isAnswering(Consensus group, int other) {
@@ -84,14 +106,10 @@ final class QuorumKeeper {
         QuorumMark mark = log.mark();
         return mark.excludes(stopping)
                 || (mark.equals(log.appliedMark())
-                        && replicaIdsBut(stopping, shard)
+                        && shard.peers(stopping)
                                 .allMatch(other -> other == replicaId
                                         || (mark.excludes(other)
                                                 ? mark.saysOut(other)
                                                 : group.hasAnsweredSince(other, hurrySinceMs))));
-    }
-
-    private static IntStream replicaIdsBut(int excepted, Shard shard) {
-        return IntStream.range(0, shard.assignments().size()).filter(other -> other != excepted);
     }
 }

@@ -175,7 +175,8 @@ final class Replica {
             } else if (voter == null && !copied && shard().isMovingTo(shared.node())) {
                 // Not from the replica that is moving, whose node may be dead.
                 int moving = requireNonNull(shard().move()).replicaId();
-                copyFrom((moving + 1 + reactor.loop().random().nextInt(Shard.REPLICAS - 1)) % Shard.REPLICAS);
+                int replicas = shard().replicas();
+                copyFrom((moving + 1 + reactor.loop().random().nextInt(replicas - 1)) % replicas);
             }
             if (reactor.loop().nowMs() >= nextScrubMs) {
                 nextScrubMs = reactor.loop().nowMs() + SCRUB_EVERY_MS;

@@ -1,5 +1,8 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -12,9 +15,11 @@ import pay.tessaly.cluster.statemachine.Reactor;
  * Gets a moved assignment's {@link HandoffState} from its last host. With it the new host simply carries on, so a peer may fail
  * in the middle of a planned move. Without it, the {@link RestartRule} applies.
  *
- * <p>One peer must know the new epoch first. Otherwise the old host could come back from an old disk after it has
- * answered, and make a second majority with the other peer. That witness and the old host must have each other in,
- * or the old host could start again without hearing from it, or it from the old host's heir.
+ * <p>Witnesses must know the new epoch first: one peer of a group of three, and two of five. Otherwise the old host could
+ * come back from an old disk after it has answered, and make a second majority with the other peers. To start it has to
+ * hear from every peer that is in, or from a leader whom a majority of them follow, and either way from a witness. If
+ * that one has an old disk too, it needs the other's word to start, or the old host's. The witnesses and the old host must
+ * have each other in, or the old host could start again without hearing from them, or they from its heir.
  */
 final class ReplicaHandoff {
     private static final long PATIENCE_MS = 2000;
@@ -26,6 +31,8 @@ final class ReplicaHandoff {
     private final int epoch;
     private final String lastHost;
     private final Consumer<@Nullable HandoffState> done;
+    private final int witnessesNeeded;
+    private final Set<Integer> witnesses = new TreeSet<>();
     private boolean over;
 
     /** @param done given null if there is none to be had in time */
@@ -35,6 +42,7 @@ final class ReplicaHandoff {
         this.shard = shard.id();
         this.replicaId = replicaId;
         this.epoch = shard.assignments().get(replicaId).epoch();
+        witnessesNeeded = Shard.minorityOf(shard.replicas());
         this.lastHost = lastHost;
         this.done = done;
     }
@@ -49,12 +57,19 @@ final class ReplicaHandoff {
     }
 
     private void onFenced(int witness) {
-        ask(lastHost, Export.HANDOFF_STATE, answer -> {
-            HandoffState handoffState = HandoffState.read(answer);
-            if (!handoffState.mark().excludes(witness)) {
-                end(handoffState);
-            }
-        });
+        witnesses.add(witness);
+        if (witnesses.size() >= witnessesNeeded) {
+            List<Integer> fenced = List.copyOf(witnesses);
+            ask(lastHost, Export.HANDOFF_STATE, answer -> {
+                HandoffState handoffState = HandoffState.read(answer);
+                if (fenced.stream()
+                                .filter(each -> !handoffState.mark().excludes(each))
+                                .count()
+                        >= witnessesNeeded) {
+                    end(handoffState);
+                }
+            });
+        }
     }
 
     void stop() {

@@ -59,9 +59,7 @@ public final class Replicas {
         with(shard, Replica::tick);
         Replica replica = byShard.get(shard);
         if (replica != null && replica.isReplacedElsewhere()) {
-            LOG.info(
-                    "shard {} has moved away and its three replicas have all that was here, so this copy is deleted",
-                    shard);
+            LOG.info("shard {} has moved away and its replicas have all that was here, so this copy is deleted", shard);
             byShard.remove(shard);
             replica.delete();
         }

@@ -1,7 +1,10 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -16,12 +19,16 @@ import pay.tessaly.cluster.store.ShardLog;
  * Keeps a replica whose disk was wiped or rolled back from helping to lose a commit. It can't tell that this has
  * happened, so it assumes so at every start.
  *
- * <p>Anything that it once acknowledged, and that was committed, is in a peer's log. So it asks <em>both</em> peers
- * where their logs end, and takes the further as its floor. Until its own log gets there it supports only candidates
- * that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
+ * <p>Anything that it once acknowledged, and that was committed, is in a peer's log, as long as only a minority have lost data.
+ * So it asks <em>all</em> its peers where their logs end, and takes the furthest as its floor. Until its own log gets there it
+ * supports only candidates that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
  *
- * <p>It needn't hear from a peer that the other's fresh report says is out: see {@link QuorumMark}. Its own log can't
- * excuse a peer, since an old disk may say that one is out which has long returned.
+ * <p>Three peers of four would not do, though every majority has one of them. The fourth may hold this replica's old vote or
+ * acknowledgement, and complete a majority with it after the three have answered.
+ *
+ * <p>There are two ways past a silent peer. The furthest fresh report may say that it is out: see {@link QuorumMark}. Its own log
+ * can't excuse a peer, since an old disk may say that one is out which has long returned. Or a leader commits a new entry
+ * without either of them, which takes a group of five: see {@link FloorOffers}.
  */
 final class RestartRule {
     /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk */
@@ -43,18 +50,20 @@ final class RestartRule {
     private final ShardLog log;
     private final long nonce;
     private final int assignment;
+    private final int replicas;
     private final Map<Integer, Report> reports = new TreeMap<>();
     private @Nullable LogPosition floor;
     private boolean reached;
     private boolean halted;
     private boolean movingIn;
-    private int abandoned = Shard.NO_REPLICA_ID;
+    private final Set<Integer> abandoned = new TreeSet<>();
 
     /** @param assignment a number for the replica and its epoch, above 0 */
-    RestartRule(ShardLog log, long nonce, int assignment) {
+    RestartRule(ShardLog log, long nonce, int assignment, int replicas) {
         this.log = log;
         this.nonce = nonce;
         this.assignment = assignment;
+        this.replicas = replicas;
     }
 
     /** The log holds all that the replica's last host had promised, so there is nothing to ask. */
@@ -87,12 +96,12 @@ final class RestartRule {
             return;
         }
         reports.put(replicaId, report);
-        abandoned = replicaId == abandoned ? Shard.NO_REPLICA_ID : abandoned;
+        abandoned.remove(replicaId);
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
         long damaged = peers().filter(this::countsAsDamaged).count() + (isDamaged() ? 1 : 0);
-        boolean unsure = mayHaveLostData && damaged > 1;
+        boolean unsure = mayHaveLostData && damaged > Shard.minorityOf(replicas);
         LogPosition furthest = reports.values().stream().map(Report::last).reduce(LogPosition.EMPTY, LogPosition::max);
         if (floor == null) {
             halted = unsure;
@@ -108,8 +117,17 @@ final class RestartRule {
         }
     }
 
+    /** The entry covers all that this replica promised before it started, whatever the reports say. */
+    void onOffer(FloorOffers.Offer offer) {
+        if (offer.nonce() == nonce && !hasReachedFloor()) {
+            log.raiseTerm(offer.entry().term());
+            floor = floor == null || offer.entry().isBefore(floor) ? offer.entry() : floor;
+            halted = false;
+        }
+    }
+
     private boolean hasEnoughReports() {
-        return peers().allMatch(peer -> reports.containsKey(peer) || isOut(peer) || peer == abandoned);
+        return peers().allMatch(peer -> reports.containsKey(peer) || isOut(peer) || abandoned.contains(peer));
     }
 
     private boolean lacksUnexcusedReport() {
@@ -119,7 +137,10 @@ final class RestartRule {
     private boolean isOut(int peer) {
         return peers().filter(other -> other != peer)
                 .mapToObj(reports::get)
-                .allMatch(report -> report != null && report.mark.saysOut(peer));
+                .filter(Objects::nonNull)
+                .reduce((one, other) -> one.last.isBefore(other.last) ? other : one)
+                .filter(report -> report.mark.saysOut(peer))
+                .isPresent();
     }
 
     /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
@@ -130,17 +151,22 @@ final class RestartRule {
 
     /**
      * The assignment's old host may be running on, and saying that a peer is out. If a new host helped to bring that peer back,
-     * a third replica whose old disk had forgotten the move would believe the old host.
+     * a replica whose old disk had forgotten the move would believe the old host. So a majority must learn of the move while
+     * they are in: one of them keeps its disk, and can't be skipped.
      */
     private boolean mustWaitForOthersToBeIn() {
         return movingIn
                 && log.filledAssignment() != assignment
-                && abandoned == Shard.NO_REPLICA_ID
-                && reports.values().stream().anyMatch(report -> peers().anyMatch(report.mark::excludes));
+                && abandoned.isEmpty()
+                && peers().filter(this::isInByAllReports).count() < Shard.majorityOf(replicas);
+    }
+
+    private boolean isInByAllReports(int peer) {
+        return reports.values().stream().noneMatch(report -> report.mark.excludes(peer));
     }
 
     private IntStream peers() {
-        return IntStream.range(0, Shard.REPLICAS).filter(other -> other != assignment % Shard.REPLICAS);
+        return IntStream.range(0, replicas).filter(other -> other != assignment % replicas);
     }
 
     /** Whether a move to this assignment has yet to be cleared. Once it is, the assignment has been filled, even if this disk forgot. */
@@ -150,7 +176,7 @@ final class RestartRule {
 
     /** On an operator's word, this peer is waited for no longer. What only it and this replica's lost past held is lost. */
     void abandon(int peer) {
-        abandoned = peer;
+        abandoned.add(peer);
         forget(peer);
     }
 
@@ -160,9 +186,9 @@ final class RestartRule {
      */
     boolean showsFork(Report report) {
         return report.nonce == nonce
-                && !report.mark.isAllIn()
-                && log.applied().term() < report.mark.term()
-                && report.mark.inherited().isBefore(log.applied());
+                && report.mark.absences().stream()
+                        .anyMatch(absence -> log.applied().term() < absence.term()
+                                && absence.inherited().isBefore(log.applied()));
     }
 
     /** The replica has moved, so its old host's word no longer counts. */

@@ -52,6 +52,8 @@ final class Voter implements Consensus.Owner {
     private final LeadershipTransfer handOver;
     private final PeerLink peers;
     private final QuorumKeeper quorum;
+    private final Abandonment abandonment;
+    private final FloorOffers offers;
     private final boolean acceptsLoss;
     private long reportsWhileHalted;
     private @Nullable StateMachine stateMachine;
@@ -59,14 +61,6 @@ final class Voter implements Consensus.Owner {
     private @Nullable ProposalBatcher batcher;
     private long ledMs;
     private long excludedUntilMs;
-    private ForcedStart.@Nullable Order lastOrder;
-    private long orderedMs;
-
-    /** The replica that an operator has given up, until it is out or answers. */
-    private int abandoned = Shard.NO_REPLICA_ID;
-
-    /** The mark that was in force then, if it kept out the only peer that is left. */
-    private QuorumMark overruled = QuorumMark.ALL_IN;
 
     Voter(Reactor reactor, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int replicaId) {
         this.reactor = reactor;
@@ -78,10 +72,12 @@ final class Voter implements Consensus.Owner {
         handOver = new LeadershipTransfer(reactor, shared.departure(), shardId, replicaId);
         epoch = shard.assignments().get(replicaId).epoch();
         acceptsLoss = shared.lossConsent().take(shardId);
-        rule = new RestartRule(log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId));
-        peers = new PeerLink(reactor, log, shardId, replicaId, epoch, this::onMoved);
+        rule = new RestartRule(
+                log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
+        peers = new PeerLink(reactor, log, shard, replicaId, this::onMoved);
         quorum = new QuorumKeeper(reactor.loop(), log, replicaId);
-        lastOrder = shared.lossConsent().forcedStart().latest();
+        abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
+        offers = new FloorOffers(log);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
     }
@@ -99,7 +95,7 @@ final class Voter implements Consensus.Owner {
     @Nullable
     HandoffState retire() {
         pause();
-        return rule.hasReachedFloor() ? HandoffState.of(replicaId, epoch, log) : null;
+        return rule.hasReachedFloor() ? HandoffState.of(replicaId, epoch, shard().replicas(), log) : null;
     }
 
     boolean holds(Shard shard, int replicaIdNow) {
@@ -109,7 +105,7 @@ final class Voter implements Consensus.Owner {
     /** Goes on with this state machine, and with the epochs of the current placement. */
     void resume(StateMachine current) {
         stateMachine = current;
-        for (int each = 0; each < Shard.REPLICAS; each++) {
+        for (int each = 0; each < shard().replicas(); each++) {
             peers.learnEpoch(each, shard().assignments().get(each).epoch());
         }
         startIfAllowed();
@@ -128,7 +124,7 @@ final class Voter implements Consensus.Owner {
 
     private void startIfAllowed() {
         if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced()) {
-            consensus = new Consensus(replicaId, reactor.loop(), log, this);
+            consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
             consensus.start();
         }
     }
@@ -141,7 +137,7 @@ final class Voter implements Consensus.Owner {
     }
 
     void tick() {
-        obeyOperator();
+        abandonment.obey(shard(), !hasLeader(), rule);
         if (!rule.hasReachedFloor()) {
             peers.broadcast(Kind.PROBE, out -> out.number(rule.nonce()));
         }
@@ -178,44 +174,14 @@ final class Voter implements Consensus.Owner {
     }
 
     private void considerMarking(ProposalBatcher current, Consensus group) {
-        if (abandoned != Shard.NO_REPLICA_ID
-                && (log.mark().excludes(abandoned) || group.hasAnsweredSince(abandoned, orderedMs))) {
-            abandoned = Shard.NO_REPLICA_ID;
-        } else if (abandoned != Shard.NO_REPLICA_ID) {
+        if (abandonment.isPending(group)) {
             quorum.hurry();
         }
         QuorumMark next = isUpgraded() && !current.isMarking() ? quorum.next(group, shard()) : null;
         if (next != null) {
-            announce(next);
             current.mark(next);
         }
-        if (!log.mark().isAllIn()) {
-            peers.send(log.mark().replicaId(), Kind.EXCLUDED, _ -> {});
-        }
-    }
-
-    private void announce(QuorumMark next) {
-        if (next.stage() == QuorumMark.Stage.LEAVING) {
-            LOG.info("shard {} takes {} out of its quorums until it answers", shardId, shard().node(next.replicaId()));
-        } else if (next.stage() == QuorumMark.Stage.RETURNING) {
-            LOG.info("shard {} takes {} back into its quorums", shardId, shard().node(next.replicaId()));
-        }
-    }
-
-    private void obeyOperator() {
-        ForcedStart.Order order = shared.lossConsent().forcedStart().latest();
-        if (order == null || order == lastOrder) {
-            return;
-        }
-        lastOrder = order;
-        int gone = shard().replicaIdOf(order.withoutNode);
-        if (gone != Shard.NO_REPLICA_ID && gone != replicaId && !hasLeader()) {
-            LOG.warn("shard {} goes on without {}, on an operator's word", shardId, order.withoutNode);
-            abandoned = gone;
-            orderedMs = reactor.loop().nowMs();
-            rule.abandon(gone);
-            overruled = log.mark().excludes(gone) ? QuorumMark.ALL_IN : log.mark();
-        }
+        log.mark().absences().forEach(absence -> peers.send(absence.replicaId(), Kind.EXCLUDED, _ -> {}));
     }
 
     private void considerHandingOver(ProposalBatcher current, Consensus group) {
@@ -249,9 +215,10 @@ final class Voter implements Consensus.Owner {
                     consensus.receive(from, message);
                 }
             }
-            case PROBE -> {
-                long nonce = message.number();
-                log.whenDurable(() -> peers.send(from, Kind.REPORT, rule.report(nonce)));
+            case PROBE -> onProbe(from, message.number());
+            case FLOOR -> {
+                rule.onOffer(FloorOffers.Offer.read(message));
+                startIfAllowed();
             }
             case REPORT -> onReport(from, RestartRule.Report.read(message));
             case LEAVING -> handOver.postponeHandBack();
@@ -269,6 +236,21 @@ final class Voter implements Consensus.Owner {
         }
     }
 
+    /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
+    private void onProbe(int from, long nonce) {
+        log.whenDurable(() -> peers.send(from, Kind.REPORT, rule.report(nonce)));
+        if (batcher == null || shard().replicas() == Shard.MIN_REPLICAS) {
+            return;
+        }
+        FloorOffers.Offer offer = offers.onProbe(from, nonce);
+        if (offer != null) {
+            log.whenDurable(() -> peers.send(from, Kind.FLOOR, offer));
+        } else if (offers.needsEntry(from) && !batcher.isMarking()) {
+            // The mark that is in force changes nothing.
+            batcher.mark(log.mark());
+        }
+    }
+
     private void onReport(int from, RestartRule.Report report) {
         if (rule.showsFork(report)) {
             throw new CorruptException(
@@ -280,10 +262,15 @@ final class Voter implements Consensus.Owner {
         rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId) && !acceptsLoss);
         reportsWhileHalted = rule.isHalted() ? reportsWhileHalted + 1 : 0;
         if (reportsWhileHalted == REPORTS_TO_CONFIRM_HALT) {
-            LOG.error("""
-                    shard {} is halted: two of its replicas ({}) have lost their data, so the third may lack acknowledged writes. \
+            LOG.error(
+                    """
+                    shard {} is halted: {} of its replicas ({}) have lost their data, so the rest may lack acknowledged writes. \
                     Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
-                    to go on from what is left, and then reconcile""", shardId, shard().assignments(), shared.lossConsent().name());
+                    to go on from what is left, and then reconcile""",
+                    shardId,
+                    shard().majority() == 2 ? "two" : "three",
+                    shard().assignments(),
+                    shared.lossConsent().name());
         }
         startIfAllowed();
     }
@@ -348,8 +335,8 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public boolean counts(int anyReplicaId) {
-        QuorumMark mark = log.mark();
-        return !mark.excludes(anyReplicaId) || mark.isOfSameAbsence(overruled);
+        QuorumMark.Absence absence = log.mark().absenceOf(anyReplicaId);
+        return absence == null || abandonment.overrules(absence);
     }
 
     @Override

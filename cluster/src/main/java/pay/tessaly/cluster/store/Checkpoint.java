@@ -13,12 +13,19 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
     @Override
     public void write(Encoder out) {
         log.write(out.number(walPosition).number(historyEnd));
-        log.appliedMark.write(out.bytes(image));
+        out.bytes(image);
+        // A group of three with every replica in keeps the form of version 0.2.
+        if (!log.furtherEpochs().isEmpty() || !log.appliedMark.isAllIn()) {
+            log.appliedMark.write(out.list(log.furtherEpochs(), (epoch, to) -> to.number(epoch)));
+        }
     }
 
     static Checkpoint read(Decoder in) {
         Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
-        checkpoint.log.appliedMark = QuorumMark.read(in);
+        if (in.remaining() > 0) {
+            checkpoint.log.setFurtherEpochs(in.list(Decoder::count));
+            checkpoint.log.appliedMark = QuorumMark.read(in);
+        }
         return checkpoint;
     }
 }

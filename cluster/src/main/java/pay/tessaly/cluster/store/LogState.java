@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -22,7 +23,7 @@ final class LogState implements Encodable {
     /** No log reaches this. */
     static final LogPosition UNKNOWN_LOSS = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
 
-    final int[] epochs = new int[Shard.REPLICAS];
+    final int[] epochs = new int[Shard.MAX_REPLICAS];
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
     int filledAssignment;
@@ -104,16 +105,30 @@ final class LogState implements Encodable {
         }
     }
 
+    /** Those that the form of version 0.2 has no room for: none in a group of three, as epochs start at 1. */
+    List<Integer> furtherEpochs() {
+        int[] further = Arrays.copyOfRange(epochs, Shard.MIN_REPLICAS, epochs.length);
+        return Arrays.stream(further).allMatch(epoch -> epoch == 0)
+                ? List.of()
+                : Arrays.stream(further).boxed().toList();
+    }
+
+    void setFurtherEpochs(List<Integer> further) {
+        for (int each = 0; each < further.size(); each++) {
+            epochs[Shard.MIN_REPLICAS + each] = further.get(each);
+        }
+    }
+
     @Override
     public void write(Encoder out) {
-        Arrays.stream(epochs).forEach(out::number);
+        Arrays.stream(epochs, 0, Shard.MIN_REPLICAS).forEach(out::number);
         applied.write(out.number(term).number(filledAssignment));
         out.list(unapplied, LogItem::write);
     }
 
     static LogState read(Decoder in) {
         LogState state = new LogState();
-        Arrays.setAll(state.epochs, _ -> in.count());
+        Arrays.setAll(state.epochs, replicaId -> replicaId < Shard.MIN_REPLICAS ? in.count() : 0);
         state.term = in.count();
         state.filledAssignment = in.count();
         state.applied = LogPosition.read(in);

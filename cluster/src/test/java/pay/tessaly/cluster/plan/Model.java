@@ -39,8 +39,13 @@ final class Model implements Health {
     int switches;
 
     Model(List<Member> members, int shardsOfA, int shardsOfB) {
+        this(members, new Founding.Replicas(3, 3), shardsOfA, shardsOfB);
+    }
+
+    Model(List<Member> members, Founding.Replicas replicas, int shardsOfA, int shardsOfB) {
         placement = new Founding(
                         members.size(),
+                        replicas,
                         List.of(new Founding.Kind("a", shardsOfA, 1), new Founding.Kind("b", shardsOfB, 1)))
                 .place(1, members);
         placement.shards().forEach(shard -> reactorOf(shard.node(shard.preferred()), shard.id()));
@@ -84,7 +89,7 @@ final class Model implements Health {
     private void check(Shard before, Shard after) {
         assertThat(after.assignments().stream().map(Shard.ReplicaAssignment::node))
                 .doesNotHaveDuplicates();
-        for (int replicaId = 0; replicaId < Shard.REPLICAS; replicaId++) {
+        for (int replicaId = 0; replicaId < after.replicas(); replicaId++) {
             if (!before.assignments().get(replicaId).equals(after.assignments().get(replicaId))) {
                 switches++;
                 assertThat(after.assignments().get(replicaId).epoch())

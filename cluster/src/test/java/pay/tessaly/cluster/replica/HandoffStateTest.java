@@ -38,7 +38,7 @@ class HandoffStateTest {
         old.raiseTerm(TERM);
         old.raiseEpoch(2, EPOCH);
         Encoder bytes = new Encoder();
-        requireNonNull(HandoffState.of(0, 1, old)).write(bytes);
+        requireNonNull(HandoffState.of(0, 1, 3, old)).write(bytes);
         ShardLog heir = log(disk, newHost);
 
         assertThat(HandoffState.read(new Decoder(bytes.toBytes())).bequeathTo(heir))

@@ -30,7 +30,7 @@ class RestartRuleTest {
         if (intact) {
             log.markFilled(ASSIGNMENT);
         }
-        rule = new RestartRule(log, NONCE, ASSIGNMENT);
+        rule = new RestartRule(log, NONCE, ASSIGNMENT, 3);
     }
 
     private static LogPosition at(long index) {
@@ -44,7 +44,7 @@ class RestartRuleTest {
     @Test
     void aLogThatWasCutShortIsDamagedUntilAPeersReachesAsFar() {
         log = Logs.cutShort(new FileDisk(folder), 3, ASSIGNMENT, at(8));
-        rule = new RestartRule(log, NONCE, ASSIGNMENT);
+        rule = new RestartRule(log, NONCE, ASSIGNMENT, 3);
         hear(1, 1, 5, true);
         hear(2, 1, 7, false);
         assertThat(rule.isHalted()).isTrue();
@@ -118,12 +118,14 @@ class RestartRuleTest {
         start(3, false);
         hear(1, 1, 5, false);
         hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT).report(1).damaged()).isTrue();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1).damaged())
+                .isTrue();
 
         Logs.grow(log, 2);
         assertThat(rule.report(1).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT).report(1).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1).report(1).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1).damaged())
+                .isFalse();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3).report(1).damaged())
                 .as("in another seat")
                 .isTrue();
     }
@@ -135,13 +137,13 @@ class RestartRuleTest {
         while (log.applied().index() < 5) {
             log.applyNext();
         }
-        var mark = new QuorumMark(QuorumMark.Stage.OUT, 0, leaderTerm, at(leaderEnd));
+        var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, 0, leaderTerm, at(leaderEnd)));
         assertThat(rule.showsFork(new RestartRule.Report(NONCE, 2, at(9), false, mark)))
                 .isEqualTo(forked);
     }
 
     private void hear(int replicaId, QuorumMark.Stage stage, int markedReplicaId) {
-        var mark = new QuorumMark(stage, markedReplicaId, 1, at(5));
+        var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(stage, markedReplicaId, 1, at(5)));
         rule.onReport(replicaId, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
     }
 

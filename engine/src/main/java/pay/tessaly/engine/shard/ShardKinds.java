@@ -20,9 +20,10 @@ public final class ShardKinds {
     private ShardKinds() {}
 
     /** A count of 0 is chosen to suit the nodes. */
-    public static Founding founding(int nodes, int checkoutShards, int ledgerShards) {
+    public static Founding founding(int nodes, Founding.Replicas replicas, int checkoutShards, int ledgerShards) {
         return new Founding(
                 nodes,
+                replicas,
                 List.of(
                         new Founding.Kind(CHECKOUT, checkoutShards, MAX_CHECKOUT_SHARDS),
                         new Founding.Kind(LEDGER, ledgerShards, MAX_LEDGER_SHARDS)));

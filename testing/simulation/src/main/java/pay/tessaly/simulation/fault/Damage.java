@@ -1,8 +1,9 @@
 package pay.tessaly.simulation.fault;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.View;
@@ -11,14 +12,14 @@ import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** Destroys stored data, but only on one machine at a time: two damaged replicas of a shard are beyond repair. */
+/** Destroys stored data, but only on a minority of a shard's machines until all of those are whole again: more are beyond repair. */
 final class Damage {
     private static final long BACKUP_EVERY_MS = 3000;
 
     private final World world;
     private final Timeline time;
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
-    private @Nullable Machine damaged;
+    private final Set<Machine> damaged = new HashSet<>();
 
     Damage(World world) {
         this.world = world;
@@ -56,12 +57,21 @@ final class Damage {
         boolean moving = world.placement()
                 .map(placement -> placement.shards().stream().anyMatch(shard -> shard.move() != null))
                 .orElse(true);
-        if (moving || (damaged != null && damaged != victim && !isRepaired(damaged))) {
+        if (moving) {
+            return false;
+        }
+        if (damaged.stream().allMatch(Damage::isRepaired)) {
+            damaged.clear();
+        }
+        if (!damaged.contains(victim)
+                && damaged.size() >= Shard.minorityOf(world.shape().replicas())) {
             return false;
         }
         time.trace(() -> "DAMAGE to " + victim);
         time.count(what, 1);
-        damaged = victim;
+        if (damaged.add(victim) && damaged.size() > 1) {
+            time.count("second disks damaged", 1);
+        }
         return true;
     }
 

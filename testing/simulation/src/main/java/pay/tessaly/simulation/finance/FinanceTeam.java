@@ -134,7 +134,8 @@ public final class FinanceTeam implements Scenario {
             verifying = false;
             time.count("verifications " + reply.text("status") + " amid faults", 1);
             for (JsonNode shard : reply.body().path("shards")) {
-                boolean reachedAll = shard.path("replicas_checked").asInt() == 3;
+                boolean reachedAll =
+                        shard.path("replicas_checked").asInt() == world.shape().replicas();
                 for (JsonNode fault : shard.path("faults")) {
                     Violation.unless(!reachedAll && fault.asString().contains("answer"), "a false alarm: %s", reply);
                 }

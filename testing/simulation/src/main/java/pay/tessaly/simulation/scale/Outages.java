@@ -36,7 +36,7 @@ public final class Outages implements Scenario {
                 world,
                 1000,
                 directory
-                        .peers(world.time().random().nextInt(Shard.REPLICAS))
+                        .peers(world.time().random().nextInt(directory.replicas()))
                         .mapToObj(replicaId -> world.machine(directory.node(replicaId)))
                         .toList());
     }
@@ -49,7 +49,7 @@ public final class Outages implements Scenario {
     public static Scenario ofLedger(World world) {
         List<Machine> first = world.machines();
         List<Machine> ledger = new ArrayList<>();
-        for (int each = 0; each < Shard.REPLICAS; each++) {
+        for (int each = 0; each < Shard.MIN_REPLICAS; each++) {
             world.addMachine("", List.of(ShardKinds.CHECKOUT)).start();
             ledger.add(world.addMachine("", List.of(ShardKinds.LEDGER)));
             ledger.getLast().start();

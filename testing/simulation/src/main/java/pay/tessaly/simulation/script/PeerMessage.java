@@ -1,7 +1,6 @@
 package pay.tessaly.simulation.script;
 
 import pay.tessaly.base.Decoder;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.simulation.world.Machine;
@@ -30,11 +29,12 @@ record PeerMessage(Machine from, Machine to, Kind kind, boolean carriesMark, Run
         LEAVING,
         STOPPING,
         MAY_STOP,
-        EXCLUDED
+        EXCLUDED,
+        FLOOR
     }
 
-    static PeerMessage read(Machine from, Machine to, Decoder body, Runnable arrival) {
-        skip(2 + Shard.REPLICAS, body);
+    static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {
+        skip(2 + replicas, body);
         int type = body.count();
         if (type > 0) {
             return new PeerMessage(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], false, arrival);

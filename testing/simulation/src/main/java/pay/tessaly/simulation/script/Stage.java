@@ -20,7 +20,7 @@ import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
-/** The three replicas of the only checkout shard. A script decides which of their messages arrive, and when. */
+/** The replicas of the only checkout shard. A script decides which of their messages arrive, and when. */
 final class Stage {
     static final int SHARD = 1;
     private static final long SETTLE_MS = 500;
@@ -53,7 +53,11 @@ final class Stage {
                         .raw(bytes, 0, bytes.length)
                         .toBytes();
                 sent.add(PeerMessage.read(
-                        from, to, message.body(), () -> time.afterUs(1, () -> to.receive(from, alone))));
+                        from,
+                        to,
+                        world.shape().replicas(),
+                        message.body(),
+                        () -> time.afterUs(1, () -> to.receive(from, alone))));
                 boolean passing = passes.test(sent.getLast());
                 time.trace(() -> "%s %s %s to %s"
                         .formatted(
@@ -77,7 +81,7 @@ final class Stage {
         passes = which;
     }
 
-    /** From now on, only these machines get any messages but those between the three replicas. */
+    /** From now on, only these machines get any messages but those between the replicas. */
     void keepInformed(Predicate<Machine> which) {
         hearsOthers = which;
     }

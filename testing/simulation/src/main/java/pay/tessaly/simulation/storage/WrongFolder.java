@@ -98,7 +98,7 @@ public final class WrongFolder implements Scenario {
                     machine == victim ? null : machine.node().view().placement();
             Violation.unless(
                     placement == null
-                            || (placement.members().size() == Shard.REPLICAS
+                            || (placement.members().size() == Shard.MIN_REPLICAS
                                     && machine.disk().list("shards").size()
                                             == placement.shards().size()),
                     "%s followed the stranger: %s",

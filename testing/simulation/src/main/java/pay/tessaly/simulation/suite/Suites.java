@@ -137,6 +137,7 @@ public final class Suites {
                     SlownessSuites.all(),
                     StorageSuites.all(),
                     ConsensusSuites.all(),
+                    FiveReplicaSuites.all(),
                     RoundSuites.all(),
                     PendingSuites.all(),
                     HoldSuites.all())

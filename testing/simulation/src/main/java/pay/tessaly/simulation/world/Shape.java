@@ -18,7 +18,22 @@ public record Shape(
         int ledgerShards,
         int logSegmentBytes,
         long keyTtlMs,
-        long faultyMs) {
+        long faultyMs,
+        int replicas,
+        int directoryReplicas) {
+    /** With three replicas of everything. */
+    public Shape(
+            int nodes,
+            int zones,
+            int reactors,
+            int checkoutShards,
+            int ledgerShards,
+            int logSegmentBytes,
+            long keyTtlMs,
+            long faultyMs) {
+        this(nodes, zones, reactors, checkoutShards, ledgerShards, logSegmentBytes, keyTtlMs, faultyMs, 3, 3);
+    }
+
     public static Shape small(Timeline time) {
         return new Shape(
                 time.any(List.of(3, 3, 3, 4, 5)),
@@ -32,22 +47,86 @@ public record Shape(
     }
 
     public Shape withNodes(int count, int zoneCount) {
-        return new Shape(count, zoneCount, reactors, checkoutShards, ledgerShards, logSegmentBytes, keyTtlMs, faultyMs);
+        return new Shape(
+                count,
+                zoneCount,
+                reactors,
+                checkoutShards,
+                ledgerShards,
+                logSegmentBytes,
+                keyTtlMs,
+                faultyMs,
+                replicas,
+                directoryReplicas);
     }
 
     public Shape withShards(int checkout, int ledger) {
-        return new Shape(nodes, zones, reactors, checkout, ledger, logSegmentBytes, keyTtlMs, faultyMs);
+        return new Shape(
+                nodes,
+                zones,
+                reactors,
+                checkout,
+                ledger,
+                logSegmentBytes,
+                keyTtlMs,
+                faultyMs,
+                replicas,
+                directoryReplicas);
     }
 
     public Shape withLogSegmentBytes(int bytes) {
-        return new Shape(nodes, zones, reactors, checkoutShards, ledgerShards, bytes, keyTtlMs, faultyMs);
+        return new Shape(
+                nodes,
+                zones,
+                reactors,
+                checkoutShards,
+                ledgerShards,
+                bytes,
+                keyTtlMs,
+                faultyMs,
+                replicas,
+                directoryReplicas);
     }
 
     public Shape withKeyTtlMs(long ttlMs) {
-        return new Shape(nodes, zones, reactors, checkoutShards, ledgerShards, logSegmentBytes, ttlMs, faultyMs);
+        return new Shape(
+                nodes,
+                zones,
+                reactors,
+                checkoutShards,
+                ledgerShards,
+                logSegmentBytes,
+                ttlMs,
+                faultyMs,
+                replicas,
+                directoryReplicas);
     }
 
     public Shape withFaultyMs(long durationMs) {
-        return new Shape(nodes, zones, reactors, checkoutShards, ledgerShards, logSegmentBytes, keyTtlMs, durationMs);
+        return new Shape(
+                nodes,
+                zones,
+                reactors,
+                checkoutShards,
+                ledgerShards,
+                logSegmentBytes,
+                keyTtlMs,
+                durationMs,
+                replicas,
+                directoryReplicas);
+    }
+
+    public Shape withReplicas(int ofShards, int ofDirectory) {
+        return new Shape(
+                nodes,
+                zones,
+                reactors,
+                checkoutShards,
+                ledgerShards,
+                logSegmentBytes,
+                keyTtlMs,
+                faultyMs,
+                ofShards,
+                ofDirectory);
     }
 }

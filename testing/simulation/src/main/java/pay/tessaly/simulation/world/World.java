@@ -60,6 +60,8 @@ public final class World {
         IntStream.range(0, shape.nodes()).forEach(_ -> addMachine());
         machines.forEach(Machine::start);
         String founding = "{\"nodes\": " + shape.nodes()
+                + ", \"replicas\": " + shape.replicas()
+                + ", \"directory_replicas\": " + shape.directoryReplicas()
                 + (shape.checkoutShards() == 0 ? "" : ", \"checkout_shards\": " + shape.checkoutShards())
                 + (shape.ledgerShards() == 0 ? "" : ", \"ledger_shards\": " + shape.ledgerShards())
                 + '}';

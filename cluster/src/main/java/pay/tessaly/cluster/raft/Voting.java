@@ -1,0 +1,115 @@
+package pay.tessaly.cluster.raft;
+
+import static pay.tessaly.cluster.raft.Consensus.HEARTBEAT_TIMEOUT_MS;
+
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardLog;
+
+/** Screens the messages of elections, so that none goes against a lease, the restart rule or a quorum mark. */
+final class Voting {
+    /** The heartbeat timeout while a leader may run release 0.2, whose lease is longer. */
+    private static final long OLDER_TIMEOUT_MS = 800;
+
+    private final RaftMember member;
+    private final Loop loop;
+    private final ShardLog log;
+    private final Consensus.Owner owner;
+    private final ElectionTimer elections;
+    private final Following following;
+    private final long startedMs;
+
+    Voting(
+            RaftMember member,
+            Loop loop,
+            ShardLog log,
+            Consensus.Owner owner,
+            ElectionTimer elections,
+            Following following) {
+        this.member = member;
+        this.loop = loop;
+        this.log = log;
+        this.owner = owner;
+        this.elections = elections;
+        this.following = following;
+        startedMs = loop.nowMs();
+    }
+
+    void receive(int from, RaftMessage message) {
+        switch (message) {
+            case PreVoteRequest request -> {
+                LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+                if (last.isBefore(log.last())) {
+                    elections.onRivalBehind(from);
+                }
+                handleIfMayElect(request, last);
+            }
+            case VoteRequest request ->
+                handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case TriggerLeaderElectionRequest _ when !owner.counts(member.replicaId()) -> {}
+            case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
+            case PreVoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
+            case VoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
+            // The library stands as soon as a higher term makes it forget its leader, whose lease it may just have
+            // renewed.
+            case PreVoteResponse response
+            when response.isGranted() -> {
+                if (following.leaderSilentMs() >= HEARTBEAT_TIMEOUT_MS && !elections.defersToCandidate()) {
+                    handleIfMayElect(response, log.last());
+                }
+            }
+            // The library ignores a higher term here, and two replicas could then refuse each other for ever.
+            case PreVoteResponse response
+            when response.getTerm() > log.term() + 1 ->
+                member.handle(RaftCodec.vote(member.self(), response.getTerm(), LogPosition.EMPTY, false));
+            case VoteResponse response
+            when !response.isGranted() -> {
+                elections.onVoteRefused(response.getTerm());
+                member.handle(response);
+            }
+            default -> member.handle(message);
+        }
+    }
+
+    /** A replica that has just started may have renewed a lease right before, so it lets that run out first. */
+    private void handleIfMayElect(RaftMessage message, LogPosition candidate) {
+        long waitMs = owner.isUpgraded() ? HEARTBEAT_TIMEOUT_MS : OLDER_TIMEOUT_MS;
+        long silentMs = following.leaderSilentMs();
+        boolean libraryIsEarly = silentMs >= HEARTBEAT_TIMEOUT_MS && silentMs < waitMs;
+        if (loop.nowMs() - startedMs > waitMs && !libraryIsEarly && owner.isTrusted(candidate)) {
+            member.handle(message);
+        }
+    }
+
+    private boolean mayStandWith(int voter) {
+        return owner.counts(member.replicaId()) && owner.counts(voter);
+    }
+
+    void askForVotes() {
+        member.others().forEach(other -> send(other, RaftCodec.vote(member.self(), log.term(), log.last(), true)));
+    }
+
+    void send(int to, RaftMessage message) {
+        switch (message) {
+            case PreVoteRequest _ when !elections.isMyTurn(owner.succession()) -> {}
+            case PreVoteResponse response
+            when response.isGranted() -> {
+                elections.onPreVoteGranted(response.getTerm());
+                member.transmitWhenDurable(to, response);
+            }
+            case VoteResponse response
+            when response.isGranted() -> {
+                long decidedMs = loop.nowMs();
+                log.whenDurable(() -> elections.onVoteGranted(response.getTerm(), decidedMs));
+                member.transmitWhenDurable(to, response);
+            }
+            default -> member.transmitWhenDurable(to, message);
+        }
+    }
+}

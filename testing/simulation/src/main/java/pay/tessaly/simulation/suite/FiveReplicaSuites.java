@@ -1,0 +1,45 @@
+package pay.tessaly.simulation.suite;
+
+import static pay.tessaly.simulation.suite.Suites.payments;
+import static pay.tessaly.simulation.suite.Suites.standard;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.fault.Ambush;
+import pay.tessaly.simulation.scale.Operator;
+import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+
+/** Groups of five. Faults may damage two disks at once here. */
+final class FiveReplicaSuites {
+    private FiveReplicaSuites() {}
+
+    static Stream<Listed> all() {
+        return Stream.of(
+                new Listed(new Suite("five-faults", FiveReplicaSuites::five, Suites::standard), 20),
+                new Listed(
+                        new Suite("five-moves", FiveReplicaSuites::five, world -> standard(world, new Operator(world))),
+                        8),
+                new Listed(
+                        new Suite(
+                                "five-directory",
+                                time -> five(time).withReplicas(3, 5),
+                                world -> standard(world, new Operator(world))),
+                        4),
+                new Listed(
+                        new Suite(
+                                "five-elections",
+                                time -> oneShard(time).withFaultyMs(15_000),
+                                world -> payments(world, 150, new Ambush(world))),
+                        10));
+    }
+
+    private static Shape five(Timeline time) {
+        return Shape.small(time).withNodes(time.any(List.of(5, 5, 6)), 0).withReplicas(5, 5);
+    }
+
+    private static Shape oneShard(Timeline time) {
+        return five(time).withNodes(5, 0).withShards(1, 1);
+    }
+}
