@@ -33,7 +33,7 @@ plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwn
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
 plant trust-search-lag broken-bounds gateway/CallSafety 'else if (isIrreversible())' 'else if (false)' 'canaries.due(ref, nowMs)' null
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
-plant search-for-capture broken-bounds gateway/HttpGateway 'PROFILE.needsSearch(call.ref().kind())' true
+plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
 plant forget-first-reversal broken-bounds gateway/InFlightCall 'made.succeeded() ? made' 'false ? made'
 plant no-canary stuck-calls gateway/CallSafety 'canaries.due(ref, nowMs)' null

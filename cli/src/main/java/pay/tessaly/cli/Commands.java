@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import java.util.List;
+import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.backup.BackupCommand;
 import pay.tessaly.cli.backup.PromoteCommand;
 import pay.tessaly.cli.backup.RecoverCommand;
@@ -67,6 +68,7 @@ final class Commands {
                     CertsCommand.class,
                     KeysCommand.class,
                     RotateWebhookSecretCommand.class,
+                    CheckGatewayCommand.class,
                     StuckCommands.class,
                     IntakeCommand.Pause.class,
                     IntakeCommand.Resume.class,

@@ -9,9 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.base.FeatureLevel;
@@ -19,18 +16,17 @@ import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.LossConsent;
-import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Identity;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags and secrets of {@code tpay node}. A wrong one throws {@link IllegalArgumentException} and names the cause. */
 final class NodeOptions {
-    private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})([smhd])");
 
     private static final int MIN_ADMIN_KEY_CHARS = 16;
 
@@ -76,13 +72,8 @@ final class NodeOptions {
             description = "The card gateway. The number and order of several are fixed by init.")
     List<URI> gateways;
 
-    @Option(
-            names = "--gateway-key-ttl",
-            defaultValue = "24h",
-            paramLabel = "TIME",
-            description =
-                    "How long the gateway remembers keys (default: ${DEFAULT-VALUE}, as its protocol says). Too long a time risks double charges.")
-    String keyTtl;
+    @Mixin
+    GatewayOptions declared;
 
     @Option(names = "--zone", defaultValue = "", description = "Replicas of a shard are kept in different zones.")
     String zone;
@@ -147,12 +138,14 @@ final class NodeOptions {
                         join,
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
-                        GatewaySettings.of(gateways, keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
+                        GatewaySettings.of(
+                                gateways, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),
                 adminKey(),
                 secret("TPAY_GATEWAY_KEY"),
                 new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
-                keyTtlMs(),
+                declared.keyTtlMs(),
+                declared.profile(),
                 new Seal(secret("TPAY_CLUSTER_SECRET")),
                 accessLog);
     }
@@ -182,18 +175,6 @@ final class NodeOptions {
         return httpTls == null ? towardsPeers() : new Identity(httpTls);
     }
 
-    private long keyTtlMs() {
-        Matcher parts = DURATION.matcher(keyTtl);
-        require(parts.matches(), "--gateway-key-ttl is a time such as 40s, 15m or 24h");
-        TimeUnit unit = List.of(TimeUnit.SECONDS, TimeUnit.MINUTES, TimeUnit.HOURS, TimeUnit.DAYS)
-                .get("smhd".indexOf(parts.group(2)));
-        long ttlMs = unit.toMillis(Long.parseLong(parts.group(1)));
-        require(
-                ttlMs >= GatewayScheduler.MIN_KEY_TTL_MS,
-                "--gateway-key-ttl must be at least 40s, since a request can be held up for 30");
-        return ttlMs;
-    }
-
     private static String adminKey() {
         String key = secret("TPAY_ADMIN_KEY");
         require(
@@ -209,7 +190,7 @@ final class NodeOptions {
         return value;
     }
 
-    private static void require(boolean holds, String otherwise) {
+    static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new IllegalArgumentException(otherwise);
         }

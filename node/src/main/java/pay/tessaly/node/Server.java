@@ -23,11 +23,13 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.CallTimeouts;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.gateway.GatewayWatch;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.ShardContext;
@@ -87,6 +89,11 @@ public final class Server {
                 ? new GatewayWatch(clusterSettings, node.reactors().getFirst(), endpoints.apply(0), config.gatewayKey())
                         .start()
                 : null;
+        GatewayProfile declared = config.gatewayProfile();
+        if (declared != null) {
+            Reactor first = node.reactors().getFirst();
+            first.loop().execute(() -> ProfileInForce.share(first, declared));
+        }
         routes = Routes.of(
                 config,
                 node,
@@ -103,7 +110,12 @@ public final class Server {
             CallTimeouts timeouts = new CallTimeouts(reactor.loop());
             return new GatewayScheduler(
                     reactor.loop(),
-                    new HttpGateway(endpointsOf(reactor), config.gatewayKey(), references, timeouts),
+                    new HttpGateway(
+                            endpointsOf(reactor),
+                            config.gatewayKey(),
+                            references,
+                            timeouts,
+                            new ProfileInForce(reactor, config.gatewayProfile())),
                     gatewayCapacity,
                     timeouts,
                     () -> GatewaySettings.agreedKeyTtlMs(

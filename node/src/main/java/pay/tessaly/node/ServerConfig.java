@@ -1,6 +1,8 @@
 package pay.tessaly.node;
 
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.config.NodeConfig;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 
@@ -11,6 +13,7 @@ public record ServerConfig(
         String gatewayKey,
         WebhookSecret webhookSecret,
         long gatewayKeyTtlMs,
+        @Nullable GatewayProfile gatewayProfile,
         Seal seal,
         boolean accessLog) {
     @Override

@@ -1,7 +1,12 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.Set;
+import java.util.TreeSet;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.money.saga.OperationRef;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /**
  * All that is assumed of a gateway. Each adapter declares one.
@@ -13,14 +18,79 @@ import pay.tessaly.money.saga.OperationRef;
  *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
  */
 public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
+    /** What the protocol promises unless an adapter declares otherwise. */
+    public static final GatewayProfile STANDARD = new GatewayProfile(30_000, 2000, true, true);
+
+    /** Longer times would outlast the watch for a spare hold. Such a gateway promises no bounds. */
+    private static final long MAX_BOUND_MS = 300_000;
+
+    private static final Set<String> FIELDS =
+            Set.of("held_up_ms", "search_lag_ms", "lists_captures", "promises_bounds");
+
     /** Whatever the gateway promises, money moves once if its search lags by this much. */
     static final long TOLERATED_SEARCH_LAG_MS = 30_000;
 
     /** Whatever it promises, money moves once if it keeps keys for only this long, and holds no request up. */
     static final long TOLERATED_KEY_TTL_MS = 20_000;
 
+    /**
+     * No field has a default, since one that was left out by mistake would be a promise.
+     *
+     * @throws IllegalArgumentException saying what is wrong
+     */
+    public static GatewayProfile parse(String json) {
+        JsonNode fields;
+        try {
+            fields = Json.MAPPER.readTree(json);
+        } catch (JacksonException malformed) {
+            throw new IllegalArgumentException("it is not valid JSON", malformed);
+        }
+        if (!Set.copyOf(fields.propertyNames()).equals(FIELDS)) {
+            throw new IllegalArgumentException("it must have exactly the fields " + new TreeSet<>(FIELDS));
+        }
+        return new GatewayProfile(
+                time(fields, "held_up_ms"),
+                time(fields, "search_lag_ms"),
+                flag(fields, "lists_captures"),
+                flag(fields, "promises_bounds"));
+    }
+
+    private static long time(JsonNode fields, String name) {
+        JsonNode value = fields.path(name);
+        if (!value.isInt() || value.intValue() < 0 || value.intValue() > MAX_BOUND_MS) {
+            throw new IllegalArgumentException(name + " must be a whole number from 0 to " + MAX_BOUND_MS);
+        }
+        return value.intValue();
+    }
+
+    private static boolean flag(JsonNode fields, String name) {
+        if (!fields.path(name).isBoolean()) {
+            throw new IllegalArgumentException(name + " must be true or false");
+        }
+        return fields.path(name).booleanValue();
+    }
+
+    String toJson() {
+        return "{\"held_up_ms\": %s, \"search_lag_ms\": %s, \"lists_captures\": %s, \"promises_bounds\": %s}"
+                .formatted(heldUpMs, searchLagMs, listsCaptures, promisesBounds);
+    }
+
+    /** Only what both promise. */
+    GatewayProfile and(GatewayProfile other) {
+        return new GatewayProfile(
+                Math.max(heldUpMs, other.heldUpMs),
+                Math.max(searchLagMs, other.searchLagMs),
+                listsCaptures && other.listsCaptures,
+                promisesBounds && other.promisesBounds);
+    }
+
+    /** How much longer than with the standard profile it takes until a search shows all that was sent. */
+    public long extraWaitMs() {
+        return Math.max(0, untilVisibleMs() - STANDARD.untilVisibleMs());
+    }
+
     /** From deciding to send a request until it can no longer run. */
-    long inFlightMs() {
+    public long inFlightMs() {
         return HttpClient.UNWRITTEN_MS_MAX + heldUpMs + 1000;
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.HashRange;
@@ -21,10 +22,9 @@ import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 
-/** The adapter for the gateway protocol that the simulator speaks. */
+/** Speaks the gateway protocol, to the simulator or to an adapter. */
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
-    private static final GatewayProfile PROFILE = new GatewayProfile(30_000, 2000, true, true);
     private static final long LOG_EVERY_NS = 5_000_000_000L;
 
     /** An HTTP client for one of the gateway's addresses. */
@@ -40,10 +40,21 @@ public final class HttpGateway implements Gateway {
     private final String authorization;
     private final References references;
     private final CallTimeouts timeouts;
+    private final Supplier<GatewayProfile> profile;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
-    /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
     public HttpGateway(List<Endpoint> endpoints, String key, References references, CallTimeouts timeouts) {
+        this(endpoints, key, references, timeouts, () -> GatewayProfile.STANDARD);
+    }
+
+    /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
+    public HttpGateway(
+            List<Endpoint> endpoints,
+            String key,
+            References references,
+            CallTimeouts timeouts,
+            Supplier<GatewayProfile> profile) {
+        this.profile = profile;
         this.timeouts = timeouts;
         this.endpoints = endpoints;
         this.authorization = "Bearer " + key;
@@ -52,7 +63,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public GatewayProfile profile() {
-        return PROFILE;
+        return profile.get();
     }
 
     @Override
@@ -130,7 +141,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void lookUp(GatewayCall call, Consumer<GatewayResult> then) {
-        if (PROFILE.needsSearch(call.ref().kind())) {
+        if (profile().needsSearch(call.ref().kind())) {
             search(call, then);
         } else {
             get(call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);

@@ -49,9 +49,13 @@ final class Searches {
         add(new Search(ref, isWanted, then, FIRST_PAUSE_MS));
     }
 
-    /** At least how long ago the cluster was promoted, by this leader's steady clock. */
+    /** At least how long ago the cluster was promoted, by this leader's steady clock. A slower gateway's extra time doesn't count. */
     long sincePromotionMs() {
-        return promotedMs == NEVER ? 0 : reactor.loop().nowMs() - promotedMs;
+        return promotedMs == NEVER
+                ? 0
+                : Math.max(
+                        0,
+                        reactor.loop().nowMs() - promotedMs - gateway.profile().extraWaitMs());
     }
 
     private void add(Search search) {

@@ -6,6 +6,7 @@ import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.BrokenBounds;
+import pay.tessaly.simulation.payments.DeclaredProfile;
 import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
@@ -40,6 +41,15 @@ public final class GatewaySuites {
                                                 .withKeyTtlMs(DAY_MS)
                                                 .withFaultyMs(1),
                                         world -> List.of(new StuckCalls(world))),
+                                2),
+                        new Listed(
+                                new Suite(
+                                        "declared-profile",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new DeclaredProfile(world))),
                                 2)));
     }
 }

@@ -19,6 +19,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Handler;
@@ -37,6 +38,7 @@ public final class Machine {
     private final int driftPerMillion;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private Member member;
+    private @Nullable GatewayProfile gatewayProfile;
     private String clusterSecret = Client.ADMIN_KEY;
     private MemoryDisk disk;
     private NodeProcess process;
@@ -147,8 +149,14 @@ public final class Machine {
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
                 world.shape().keyTtlMs(),
+                gatewayProfile,
                 new Seal(clusterSecret),
                 false);
+    }
+
+    /** For its next start. */
+    public void declare(@Nullable GatewayProfile profile) {
+        gatewayProfile = profile;
     }
 
     /** For its next start. */

@@ -1,0 +1,87 @@
+package pay.tessaly.cli.adapter;
+
+import java.util.UUID;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A request for one operation, under a reference and a key that nothing else has. */
+record Order(String type, String key, ObjectNode body, String currency, String parent) {
+    static Order authorization(String token, long amount, String currency) {
+        return of("authorization", currency, "")
+                .with("amount", amount)
+                .with("currency", currency)
+                .with("payment_method", token)
+                .labelled("checkout", "check");
+    }
+
+    static Order capture(JsonNode authorization, long amount, String seller) {
+        return on("capture", "authorization", authorization)
+                .with("amount", amount)
+                .labelled("seller", seller);
+    }
+
+    static Order voidOf(JsonNode authorization) {
+        return on("void", "authorization", authorization).labelled("reason", "canceled");
+    }
+
+    static Order refund(JsonNode capture, long amount) {
+        return on("refund", "capture", capture).with("amount", amount).labelled("refund", "check");
+    }
+
+    static Order payout(String seller, long amount, String currency) {
+        return of("payout", currency, "")
+                .with("amount", amount)
+                .with("currency", currency)
+                .with("destination", seller)
+                .labelled("payout", "check");
+    }
+
+    private static Order on(String type, String field, JsonNode parent) {
+        String id = parent.path("id").asString("");
+        return of(type, parent.path("currency").asString(""), id).with(field, id);
+    }
+
+    private static Order of(String type, String currency, String parent) {
+        String reference = "check:" + UUID.randomUUID();
+        return new Order(type, reference, Json.MAPPER.createObjectNode().put("reference", reference), currency, parent);
+    }
+
+    Order with(String field, Object value) {
+        return new Order(type, key, body.deepCopy().set(field, Json.MAPPER.valueToTree(value)), currency, parent);
+    }
+
+    private Order labelled(String name, String value) {
+        return with("metadata", Json.MAPPER.createObjectNode().put(name, value));
+    }
+
+    Order underNewKey() {
+        return new Order(type, "check:" + UUID.randomUUID(), body, currency, parent);
+    }
+
+    String path() {
+        return "/v1/" + type + 's';
+    }
+
+    String reference() {
+        return body.path("reference").asString();
+    }
+
+    /** Returns the operation, if it is well formed and this order's. */
+    JsonNode own(JsonNode operation) {
+        Breach.unless(
+                operation.path("id").asString("").matches(".{1,32}")
+                        && operation.path("status").asString("").matches("pending|succeeded|declined|requires_action"),
+                () -> "this is no operation: " + operation);
+        Breach.unless(
+                operation.path("type").asString("").equals(type)
+                        && operation.path("reference").asString("").equals(reference())
+                        && operation.path("amount").asLong(-1)
+                                == body.path("amount").asLong(0)
+                        && operation.path("currency").asString("").equalsIgnoreCase(currency)
+                        && operation.path("parent").asString("").equals(parent)
+                        && operation.path("metadata").equals(body.path("metadata")),
+                () -> "the %s %s was shown as %s".formatted(type, reference(), operation));
+        return operation;
+    }
+}

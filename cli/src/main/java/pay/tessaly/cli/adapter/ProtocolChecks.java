@@ -1,0 +1,183 @@
+package pay.tessaly.cli.adapter;
+
+import static pay.tessaly.cli.adapter.Sandbox.AMOUNT;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
+
+/** The rules that hold for every adapter, whatever its profile. */
+record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
+    private static final int COPIES = 8;
+    private static final int FEED_PAGE = 10_000;
+
+    Finding credentials() {
+        expectStatus(401, adapter.withKey("wrong-" + UUID.randomUUID()).send(sandbox.authorization()), "a wrong key");
+        return Finding.passed("a wrong key gets 401");
+    }
+
+    Finding rejections() {
+        expectStatus(404, adapter.get("/v1/operations/op_none"), "a read of an unknown id");
+        int status = Adapter.eventually(
+                        "an answer to a bad request",
+                        () -> Optional.of(adapter.send(sandbox.authorization().with("amount", -1)))
+                                .filter(answer -> !Adapter.isStoredError(answer)))
+                .status();
+        Breach.unless(status == 400 || status == 422, () -> "a negative amount got " + status + ", not 400 or 422");
+        return Finding.passed("an unknown id and a bad amount are rejected");
+    }
+
+    Finding limits() {
+        JsonNode hold = hold();
+        JsonNode first = adapter.expect("succeeded", sandbox.capture(hold, AMOUNT / 2), "a partial capture");
+        adapter.expect("succeeded", sandbox.capture(hold, AMOUNT / 4), "a second capture");
+        adapter.expect("declined", sandbox.capture(hold, AMOUNT / 2), "a capture beyond the hold");
+        adapter.expect("succeeded", Order.refund(first, AMOUNT / 4), "a partial refund");
+        adapter.expect("declined", Order.refund(first, AMOUNT / 2), "a refund beyond its capture");
+        return Finding.passed("captures stay within their hold, and refunds within their capture");
+    }
+
+    Finding voids() {
+        JsonNode hold = hold();
+        JsonNode capture = adapter.expect("succeeded", sandbox.capture(hold, AMOUNT / 2), "a partial capture");
+        adapter.expect("succeeded", Order.voidOf(hold), "a void after a capture");
+        adapter.expect("declined", sandbox.capture(hold, AMOUNT / 4), "a capture after the void");
+        adapter.expect("succeeded", Order.voidOf(hold), "a second void");
+        adapter.expect("succeeded", Order.refund(capture, AMOUNT / 2), "a refund after the void");
+        return Finding.passed("a void bars captures, and is never declined");
+    }
+
+    Finding declines() {
+        if (sandbox.declinedToken == null) {
+            return Finding.untested("give --declined-token");
+        }
+        JsonNode declined =
+                adapter.expect("declined", sandbox.authorization(sandbox.declinedToken), "--declined-token");
+        Breach.unless(declined.path("decline_code").isString(), () -> "a decline lacks decline_code: " + declined);
+        return Finding.passed("a decline is an operation with a code");
+    }
+
+    /** The copies race, as those of two leaders do. */
+    Finding idempotency() {
+        return Adapter.eventually("a key that stored no error", () -> {
+            Order order = sandbox.authorization();
+            List<Response> answers = Parallel.times(COPIES, () -> adapter.send(order));
+            if (answers.stream().allMatch(Adapter::isStoredError)) {
+                return Optional.empty();
+            }
+            Breach.unless(
+                    answers.stream().noneMatch(Adapter::isStoredError),
+                    () -> "one key gave both internal_error and another answer");
+            long made = answers.stream()
+                    .map(answer -> Adapter.operationIn(answer, order).path("id"))
+                    .distinct()
+                    .count();
+            Breach.unless(made == 1, () -> "%d copies with one key made %d operations".formatted(COPIES, made));
+            expectStatus(422, adapter.send(order.with("amount", AMOUNT + 1)), "a used key with another amount");
+            return Optional.of(Finding.passed(COPIES + " copies at once make one operation"));
+        });
+    }
+
+    Finding challenge() {
+        if (sandbox.challengedToken == null) {
+            return Finding.untested("give --challenged-token");
+        }
+        adapter.expect("declined", sandbox.authorization(sandbox.challengedToken), "a challenge with no return_url");
+        Order order = sandbox.authorization(sandbox.challengedToken).with("return_url", "https://shop.example/back");
+        JsonNode waiting = adapter.read(order, adapter.expect("requires_action", order, "--challenged-token"));
+        Breach.unless(
+                waiting.path("action_url").asString("").matches("https?://[!-~]{1,2040}"),
+                () -> "a challenge lacks a usable action_url: " + waiting);
+        adapter.expect("succeeded", Order.voidOf(waiting), "the void of a challenge");
+        JsonNode after = adapter.read(order, waiting);
+        Breach.unless(
+                Adapter.statusOf(after).equals("declined"),
+                () -> "a shopper could still pass a challenge after its void: " + after);
+        return Finding.passed("a challenge has a URL, and its void ends it");
+    }
+
+    /** A payout that the bank has yet to decide needs no row. */
+    Finding settlements() {
+        JsonNode capture = adapter.expect("succeeded", sandbox.capture(hold(), AMOUNT), "a whole capture");
+        JsonNode refund = adapter.expect("succeeded", Order.refund(capture, AMOUNT / 4), "a partial refund");
+        JsonNode payout = adapter.make(Order.payout(sandbox.seller, AMOUNT / 4, sandbox.currency));
+        Breach.unless(!Adapter.statusOf(payout).equals("declined"), () -> "a payout to --seller was declined");
+        Map<String, JsonNode> due = new HashMap<>();
+        Stream.of(capture, refund, payout)
+                .filter(each -> Adapter.statusOf(each).equals("succeeded"))
+                .forEach(each -> due.put(each.path("id").asString(), each));
+        List<Settlements.Row> found = new ArrayList<>();
+        long[] seq = {0};
+        Adapter.eventually("a settlement row for each of " + due.keySet(), () -> {
+            List<Settlements.Row> page;
+            do {
+                page = page(seq[0], FEED_PAGE);
+                seq[0] += page.size();
+                page.stream()
+                        .filter(row -> due.containsKey(row.movement().id()))
+                        .forEach(found::add);
+            } while (page.size() == FEED_PAGE);
+            return Optional.of(found).filter(rows -> rows.size() >= due.size());
+        });
+        found.forEach(row ->
+                checkRow(row, Optional.ofNullable(due.remove(row.movement().id()))));
+        return Finding.passed("%d rows count from 1, and show what was just moved".formatted(seq[0]));
+    }
+
+    private void checkRow(Settlements.Row row, Optional<JsonNode> operation) {
+        Breach.unless(
+                operation
+                        .filter(made -> made.path("type")
+                                        .asString()
+                                        .equals(Json.name(row.movement().type()))
+                                && made.path("reference").asString().equals(row.reference())
+                                && made.path("amount").asLong()
+                                        == row.movement().amount()
+                                && sandbox.currency.equalsIgnoreCase(
+                                        row.movement().currency()))
+                        .isPresent(),
+                () -> "the feed's %s is repeated, or differs from its operation".formatted(row));
+        Breach.unless(page(row.seq() - 1, 1).equals(List.of(row)), () -> "row " + row.seq() + " of the feed changed");
+    }
+
+    /** Read as a node reads it. */
+    private List<Settlements.Row> page(long afterSeq, int limit) {
+        Iterator<Settlements.Row> rows = Adapter.eventually("a page of the settlement feed", () -> {
+            CompletableFuture<Optional<Iterator<Settlements.Row>>> answer = new CompletableFuture<>();
+            new HttpSettlements(adapter.endpoint(), adapter.key())
+                    .read(
+                            afterSeq,
+                            limit,
+                            page -> answer.complete(Optional.of(page)),
+                            _ -> answer.complete(Optional.empty()));
+            return answer.join();
+        });
+        try {
+            List<Settlements.Row> page = new ArrayList<>();
+            rows.forEachRemaining(page::add);
+            return page;
+        } catch (MalformedException wrong) {
+            throw new Breach("the feed can't be read: " + wrong.getMessage());
+        }
+    }
+
+    private JsonNode hold() {
+        return adapter.expect("succeeded", sandbox.authorization(), "an authorization of --token");
+    }
+
+    private static void expectStatus(int status, Response answer, String what) {
+        Breach.unless(answer.status() == status, () -> "%s got %d, not %d".formatted(what, answer.status(), status));
+    }
+}
