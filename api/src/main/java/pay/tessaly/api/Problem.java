@@ -76,6 +76,25 @@ public final class Problem extends RuntimeException {
                 new Problem(409, "already_compensated", "the checkout's compensation is decided");
             case NOT_COMPLETED ->
                 new Problem(409, "checkout_not_completed", "nothing of this checkout is sold; cancel it, or wait");
+            case CAPTURED_PER_LEG ->
+                new Problem(
+                        409,
+                        "captured_per_leg",
+                        "one of its legs was captured or canceled alone; end each of the others likewise");
+            case CAPTURED_WHOLE ->
+                new Problem(
+                        409,
+                        "captured_whole",
+                        "the checkout is automatic, or was captured as a whole; refund a leg instead");
+            case LEG_ALREADY_CAPTURED ->
+                new Problem(
+                        409,
+                        "leg_already_captured",
+                        "the leg's capture was asked for, and can't be changed; refund it instead");
+            case LEG_ALREADY_CANCELED ->
+                new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
+            case EXCEEDS_LEG ->
+                invalid("amount, fee and tax", "must each be at most the leg's, and the amount at least fee plus tax");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");

@@ -13,7 +13,6 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Saga;
-import pay.tessaly.money.saga.Step;
 import tools.jackson.core.JsonGenerator;
 
 /** How sagas and entries look in JSON. */
@@ -29,7 +28,7 @@ public final class Views {
         Order order = checkout.order();
         String status = switch (checkout.phase()) {
             case AUTHORIZING -> "pending";
-            case HELD, CAPTURING, POSTING -> "authorized";
+            case HELD, CAPTURING, POSTING, RELEASING -> "authorized";
             case COMPLETED -> "completed";
             case UNDOING -> "compensating";
             case COMPENSATED -> "compensated";
@@ -48,9 +47,13 @@ public final class Views {
             Order.Leg leg = order.legs().get(i);
             split(leg.split(), json.writeStartObject().writeStringProperty("seller", leg.seller()));
             payable(order.deferral(i), json);
-            json.writeStringProperty("status", legStatus(checkout, i)).writeEndObject();
+            LegView.progress(checkout, i, json);
+            json.writeEndObject();
         }
         json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
+        if (checkout.perLeg() != null) {
+            json.writeBooleanProperty("per_leg", true);
+        }
         if (checkout.awaitsCaptureRequest()) {
             json.writeStringProperty("hold_expires_at", Json.time(checkout.dueMs()));
         }
@@ -65,18 +68,6 @@ public final class Views {
         } else if (deferral != null) {
             json.writeBooleanProperty("payable_on_release", true);
         }
-    }
-
-    private static String legStatus(Checkout checkout, int leg) {
-        Step capture = checkout.steps().capture(leg);
-        if (capture.hasSucceeded()) {
-            Step reversal = checkout.steps().reversal(leg);
-            return reversal.hasSucceeded() || reversal.isWaived() ? "reversed" : "captured";
-        }
-        if (capture.isDeclined()) {
-            return "declined";
-        }
-        return capture.isWaived() || (capture.isUnused() && checkout.rulesOutCaptures()) ? "canceled" : "pending";
     }
 
     public static void refund(Refund refund, JsonGenerator json) {
@@ -119,7 +110,7 @@ public final class Views {
         Json.optional(json, "reason", reason);
     }
 
-    private static void split(Split split, JsonGenerator json) {
+    static void split(Split split, JsonGenerator json) {
         json.writeNumberProperty("amount", split.amount())
                 .writeNumberProperty("fee", split.fee())
                 .writeNumberProperty("tax", split.tax());

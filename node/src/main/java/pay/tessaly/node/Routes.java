@@ -25,6 +25,7 @@ import pay.tessaly.api.operations.ClusterRoutes;
 import pay.tessaly.api.operations.IntakeRoutes;
 import pay.tessaly.api.operations.NodeRoutes;
 import pay.tessaly.api.payments.CallbackRoute;
+import pay.tessaly.api.payments.LegRoutes;
 import pay.tessaly.api.payments.PaymentRoutes;
 import pay.tessaly.api.payments.ResentTransfers;
 import pay.tessaly.api.reconcile.BreakRoutes;
@@ -40,6 +41,7 @@ final class Routes {
     static List<Route> of(
             ServerConfig config, Node node, NodeMeters meters, ResentTransfers resent, List<Route> sandbox) {
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
+        routes.addAll(LegRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
         routes.add(callbackSecrets.route());

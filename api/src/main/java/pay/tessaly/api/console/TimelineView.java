@@ -10,6 +10,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
@@ -22,7 +23,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         Views.checkout(checkout, json);
         json.writeNumberProperty("total", checkout.order().total());
         if (!checkout.isFinal()) {
-            Cause.of(inspection.calls(), checkout.phase() == Checkout.Phase.HELD ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
+            Cause.of(inspection.calls(), checkout.isIdle() ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
                     .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
         }
     }
@@ -41,14 +42,15 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();
+        PerLeg legs = checkout.perLeg();
         json.writeArrayPropertyStart("operations");
         operation(json, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
         for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, Kind.CAPTURE, order.legs().get(leg), steps.capture(leg));
+            operation(json, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
         }
-        operation(json, Kind.VOID, "", order.total(), steps.voiding());
+        operation(json, Kind.VOID, "", order.total() - (legs == null ? 0 : legs.soldAmount()), steps.voiding());
         for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, Kind.REVERSAL, order.legs().get(leg), steps.reversal(leg));
+            operation(json, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
         }
         json.writeEndArray();
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.api.events;
 
 import java.util.function.BiConsumer;
+import pay.tessaly.api.LegView;
 import pay.tessaly.api.Views;
 import pay.tessaly.api.finance.PendingRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
@@ -10,6 +11,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
@@ -42,6 +44,14 @@ public final class EventViews {
                 Checkout checkout = Checkout.read(key, in);
                 yield new Event.View(
                         "checkout." + Json.name(checkout.phase()), key, json -> showCheckout.accept(checkout, json));
+            }
+            case Stored.ENDED_LEG -> {
+                EndedLeg ended = EndedLeg.read(key, in);
+                yield new Event.View(
+                        "leg." + LegView.status(ended.checkout(), ended.leg()),
+                        key,
+                        json -> showCheckout.accept(
+                                ended.checkout(), json.writeStringProperty("seller", ended.seller())));
             }
             case Stored.REFUND -> {
                 Refund refund = Refund.read(key, in);

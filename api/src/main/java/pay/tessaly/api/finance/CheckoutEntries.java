@@ -10,6 +10,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -46,9 +47,12 @@ final class CheckoutEntries {
             findOthers(shard, Trail.NONE);
         });
         // Only then is each sale known to exist. The search for one that doesn't would read all of a seller's entries.
-        if (checkout.phase() == Checkout.Phase.COMPLETED) {
-            searches += sellers.size();
-            sellers.forEach(seller -> findSale(seller, Span.UNSET));
+        for (int leg = 0; leg < sellers.size(); leg++) {
+            if (checkout.isSold(leg) && checkout.hasEnded(leg)) {
+                searches++;
+                PerLeg legs = checkout.perLeg();
+                findSale(sellers.get(leg), legs == null ? checkout.changedAtMs() : legs.endedAtMs(leg), Span.UNSET);
+            }
         }
     }
 
@@ -64,17 +68,17 @@ final class CheckoutEntries {
         });
     }
 
-    private void findSale(String seller, Span searched) {
+    private void findSale(String seller, long nearMs, Span searched) {
         Shard shard = Ledgers.of(exchange, seller);
         String currency = checkout.order().currency();
-        var query = new LedgerQuery.Sale(checkout.key(), seller, currency, checkout.changedAtMs(), searched);
+        var query = new LedgerQuery.Sale(checkout.key(), seller, currency, nearMs, searched);
         Ledgers.ask(exchange, shard, query, answer -> {
             SaleSearch search = SaleSearch.read(answer);
             add(shard, search.found());
             if (search.isOver()) {
                 endSearch();
             } else {
-                findSale(seller, search.searched());
+                findSale(seller, nearMs, search.searched());
             }
         });
     }

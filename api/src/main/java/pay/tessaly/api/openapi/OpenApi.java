@@ -27,7 +27,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  */
 public final class OpenApi {
     private static final List<String> AREAS =
-            List.of("payments", "ledger", "payout-runs", "reconciliation", "events", "operations", "console");
+            List.of("payments", "legs", "ledger", "payout-runs", "reconciliation", "events", "operations", "console");
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
     private static final YAMLMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

@@ -34,11 +34,7 @@ public final class PaymentRoutes {
     public static List<Route> all(ResentTransfers resent) {
         return List.of(
                 new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
-                new Route(
-                        "GET",
-                        CHECKOUT,
-                        Access.READ,
-                        exchange -> checkout(exchange).read()),
+                new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout),
                 new Route(
                         "POST",
                         CHECKOUT + "/cancel",
@@ -55,6 +51,11 @@ public final class PaymentRoutes {
                 new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent)),
                 new Route(
                         "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
+    }
+
+    private static void readCheckout(Exchange exchange) {
+        String leg = exchange.target().parameter("leg");
+        (leg == null ? checkout(exchange) : LegRoutes.about(exchange, Valid.id("leg", leg))).read();
     }
 
     private static void submit(Exchange exchange) {
@@ -131,7 +132,7 @@ public final class PaymentRoutes {
                 resent);
     }
 
-    private static SagaCall<Checkout> checkout(Exchange exchange) {
+    static SagaCall<Checkout> checkout(Exchange exchange) {
         String id = exchange.id(3, "id");
         return new SagaCall<>(
                 exchange, exchange.placement().owner(ShardKinds.CHECKOUT, id), id, Checkout::read, Views::checkout);

@@ -36,6 +36,9 @@ final class SagaCall<S extends Saga> {
     private final BiConsumer<S, JsonGenerator> view;
     private final Query.Until until;
     private final long deadlineMs;
+    /** If the call is about one leg, its wait and its status code go by that. */
+    private Query.@Nullable AwaitLeg leg;
+
     /** Null until the wait begins. */
     private @Nullable S latest;
 
@@ -66,6 +69,11 @@ final class SagaCall<S extends Saga> {
                         : Query.Until.FINAL;
             default -> throw Problem.invalid("until", "must be authorized or final");
         };
+    }
+
+    SagaCall<S> aboutLeg(String seller) {
+        leg = new Query.AwaitLeg(key, seller, 0);
+        return this;
     }
 
     void requireRoom() {
@@ -101,7 +109,7 @@ final class SagaCall<S extends Saga> {
     private void awaitFrom(S saga) {
         Reactor reactor = exchange.reactor();
         if (deadlineMs == Long.MIN_VALUE
-                || until.holdsFor(saga)
+                || (leg == null ? until : leg).test(saga)
                 || reactor.loop().nowMs() >= deadlineMs) {
             show(saga);
             return;
@@ -117,7 +125,9 @@ final class SagaCall<S extends Saga> {
         reactor.router()
                 .read(
                         shard.id(),
-                        new Query.Find(key, until, holdMs),
+                        leg == null
+                                ? new Query.Find(key, until, holdMs)
+                                : new Query.AwaitLeg(key, leg.seller(), holdMs),
                         holdMs,
                         answer -> exchange.run(() -> {
                             switch (answer) {
@@ -129,6 +139,8 @@ final class SagaCall<S extends Saga> {
     }
 
     private void show(S saga) {
-        exchange.json(exchange.isRead() || saga.isFinal() ? 200 : 202, json -> view.accept(saga, json));
+        exchange.json(
+                exchange.isRead() || (leg == null ? saga.isFinal() : leg.test(saga)) ? 200 : 202,
+                json -> view.accept(saga, json));
     }
 }

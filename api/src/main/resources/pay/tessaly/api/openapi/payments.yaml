@@ -9,6 +9,8 @@ calls:
     operationId: getCheckout
     summary: Read a checkout
     query: [wait, until]
+    parameters:
+      - {name: leg, in: query, description: A seller. The wait ends once that leg has ended., schema: {$ref: Id}}
     answers: {200: Checkout}
   POST /v1/checkouts/{id}/capture:
     operationId: captureCheckout
@@ -95,6 +97,7 @@ schemas:
       payment_method: {type: string}
       timeout_s: {type: integer}
       capture: {$ref: Capture}
+      per_leg: {type: boolean, description: True once a leg was captured or canceled alone. It completes if any leg is captured.}
       legs: {type: array, items: {$ref: Leg}}
       created_at: {$ref: Time}
       hold_expires_at:
@@ -112,7 +115,10 @@ schemas:
       tax: {$ref: Part}
       payable_at: {$ref: Time}
       payable_on_release: {type: boolean}
-      status: {type: string, enum: [pending, captured, declined, canceled, reversed]}
+      status: {type: string, enum: [pending, capturing, captured, declined, canceled, reversed]}
+      capture: {$ref: LegCapture}
+      reason: {type: string, enum: [canceled, timed_out], description: Why a leg that ended alone was never captured.}
+      finished_at: {$ref: Time}
   RefundRequest:
     type: object
     required: [seller, amount]

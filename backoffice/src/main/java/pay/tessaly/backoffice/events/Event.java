@@ -19,6 +19,9 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     public static final List<String> TYPES = List.of(
             "checkout.completed",
             "checkout.compensated",
+            "leg.captured",
+            "leg.declined",
+            "leg.canceled",
             "refund.succeeded",
             "refund.failed",
             "payout.paid",
@@ -51,7 +54,8 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     /** Null for a record that is no event. A returned payout shows as the payout, and not as its late fact too. */
     static @Nullable Event of(Archive.Item item) {
         boolean isEvent = switch (item.kind()) {
-            case Stored.CHECKOUT, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS -> true;
+            case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
+                true;
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

@@ -17,6 +17,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Difference;
@@ -266,6 +267,11 @@ final class Matching {
         String sagaKey = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT
                 ? Saga.key(ref.owner(), ref.part())
                 : ref.owner();
+        Archive.Item endedLeg =
+                ref.kind() == OperationRef.Kind.CAPTURE ? archive.find(EndedLeg.key(ref.owner(), ref.part())) : null;
+        if (endedLeg != null) {
+            return reportOnceScanned(straggler, ref, endedLeg);
+        }
         if (books.isOpen(sagaKey)) {
             return false;
         }

@@ -46,6 +46,11 @@ public final class ShardAdmission {
         return admit(false, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L);
     }
 
+    /** The capture of one leg, which has no timeout of its own. */
+    public @Nullable Answer captureLeg() {
+        return admit(false, Priority.CAPTURE, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    }
+
     /** A client's refund or payout. */
     public @Nullable Answer transfer() {
         return admit(true, Priority.TRANSFER, 1, GatewayCapacity.FINAL_WITHIN_MS);

@@ -73,7 +73,9 @@ public final class CallDispatcher {
     InFlightCall startUnused(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
         InFlightCall inFlightCall = add(call, CallSafety.Origin.NOBODY, 0);
-        gatherer.opened(inFlightCall, call.ref());
+        if (!call.isPerLeg()) {
+            gatherer.opened(inFlightCall, call.ref());
+        }
         inFlightCall.startAfter(attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random()));
         return inFlightCall;
     }
@@ -229,6 +231,11 @@ public final class CallDispatcher {
             inFlightCall.end(false);
         });
         open.clear();
+    }
+
+    /** The shard's. */
+    public FeatureLevel level() {
+        return level.get();
     }
 
     GatewayScheduler scheduler() {

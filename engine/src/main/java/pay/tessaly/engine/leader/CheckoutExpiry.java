@@ -68,7 +68,7 @@ final class CheckoutExpiry {
     }
 
     void changed(Checkout checkout) {
-        if (hasExpired(checkout)) {
+        if (checkout.isIdle() && hasExpired(checkout)) {
             expired.add(checkout.key());
         } else if (checkout.isFinal() && !(expired.isEmpty() && voiding.isEmpty())) {
             expired.remove(checkout.key());
@@ -84,7 +84,7 @@ final class CheckoutExpiry {
     }
 
     private boolean hasExpired(Checkout checkout) {
-        return checkout.isIdle() && checkout.dueMs() <= loop.wallMs();
+        return (checkout.isIdle() || checkout.phase() == Checkout.Phase.HELD) && checkout.dueMs() <= loop.wallMs();
     }
 
     void tick() {

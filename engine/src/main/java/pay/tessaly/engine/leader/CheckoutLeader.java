@@ -112,6 +112,8 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             case CheckoutCommand.Settle(Outcome outcome) ->
                 dispatcher.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) -> screenSignal(id, action);
+            case CheckoutCommand.CaptureLeg leg -> screenLeg(leg.id(), leg.seller(), true);
+            case CheckoutCommand.CancelLeg leg -> screenLeg(leg.id(), leg.seller(), false);
             default -> null;
         };
     }
@@ -121,7 +123,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         if (action == CheckoutCommand.Action.CAPTURE && completions.isUnconfirmed(id)) {
             return EarlyCompletions.UNCONFIRMED;
         }
-        if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCaptureRequest())) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout
+                && checkout.awaitsCaptureRequest()
+                && checkout.perLeg() == null)) {
             return null;
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
@@ -129,6 +133,21 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             return admission.capture(checkout.order());
         }
         return checkout.phase() == Checkout.Phase.HELD ? admission.cancel() : null;
+    }
+
+    /** A repeat gets through, and so does a cancel that leaves the hold in place. */
+    private @Nullable Answer screenLeg(String id, String seller, boolean captures) {
+        if (completions.isUnconfirmed(id)) {
+            return EarlyCompletions.UNCONFIRMED;
+        }
+        if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCallOn(seller))) {
+            return null;
+        }
+        if (captures) {
+            expiry.beforeCapture(id);
+            return admission.captureLeg();
+        }
+        return checkout.waitingLegs().size() == 1 ? admission.cancel() : null;
     }
 
     /** The leader searches for the id, so that the other replicas needn't. */
@@ -161,6 +180,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     }
 
     private boolean isAboutUnconfirmed(Query query) {
+        if (query instanceof Query.AwaitLeg leg) {
+            return completions.isUnconfirmed(leg.checkout());
+        }
         return query instanceof Query.Find find
                 ? completions.isUnconfirmed(find.key())
                 : query instanceof Query.Inspect(InspectionQuery.One one) && completions.isUnconfirmed(one.id());

@@ -80,7 +80,7 @@ public final class Inspector {
         });
         orchestrator
                 .unpackedCheckouts()
-                .filter(each -> each.phase() != Checkout.Phase.HELD && each.changedAtMs() <= latestMs)
+                .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
                 .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
         var longest = new PriorityQueue<Map.Entry<String, Long>>(Map.Entry.comparingByValue());
         longest.addAll(sinceMs.entrySet());

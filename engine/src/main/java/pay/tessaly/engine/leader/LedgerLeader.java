@@ -96,8 +96,13 @@ public final class LedgerLeader extends SagaLeader {
                         asked,
                         ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, dispatcher)),
                         context.reactor().loop().wallMs());
-            case Query.Find _, Query.Inspect _, Query.Trace _, Query.Cut _, Query.OfRecovery _, Query.Settle _ ->
-                Verdict.NOT_FOUND;
+            case Query.Find _,
+                    Query.AwaitLeg _,
+                    Query.Inspect _,
+                    Query.Trace _,
+                    Query.Cut _,
+                    Query.OfRecovery _,
+                    Query.Settle _ -> Verdict.NOT_FOUND;
         };
     }
 }

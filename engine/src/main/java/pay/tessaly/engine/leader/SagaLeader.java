@@ -125,6 +125,8 @@ public abstract class SagaLeader implements LeaderRole {
     void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
             watches.answer(find, reply);
+        } else if (query instanceof Query.AwaitLeg leg) {
+            watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else if (query instanceof Query.Cut cut) {
             reply.accept(barrier.answer(cut.query()));
             afterCut();

@@ -23,7 +23,7 @@ import pay.tessaly.money.saga.Verdict;
 final class Watches {
     private static final int MAX_WATCHES = 50_000;
 
-    private record Watch(String key, Query.Until until, long deadlineMs, Consumer<Answer> reply) {}
+    private record Watch(String key, Predicate<Saga> until, long deadlineMs, Consumer<Answer> reply) {}
 
     private final Loop loop;
     private final Map<String, List<Watch>> byKey = new LinkedHashMap<>();
@@ -44,15 +44,19 @@ final class Watches {
             reply.accept(Answer.ok((ahead != null ? ahead : sagas.show(query.key()))::writeReply));
             return;
         }
-        Saga saga = find(query.key());
-        if (saga == null || query.until().holdsFor(saga)) {
+        await(query.key(), query.until(), query.holdMs(), reply);
+    }
+
+    void await(String key, Predicate<Saga> until, long holdMs, Consumer<Answer> reply) {
+        Saga saga = find(key);
+        if (saga == null || until.test(saga)) {
             reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
         } else if (count >= MAX_WATCHES) {
             reply.accept(Answer.overloaded("too many requests are waiting"));
         } else {
             count++;
-            byKey.computeIfAbsent(query.key(), _ -> new ArrayList<>(1))
-                    .add(new Watch(query.key(), query.until(), loop.nowMs() + query.holdMs(), reply));
+            byKey.computeIfAbsent(key, _ -> new ArrayList<>(1))
+                    .add(new Watch(key, until, loop.nowMs() + holdMs, reply));
         }
     }
 
@@ -71,7 +75,7 @@ final class Watches {
 
     void changed(Saga saga) {
         List<Watch> watches = byKey.get(saga.key());
-        if (watches != null && release(watches, watch -> watch.until.holdsFor(saga))) {
+        if (watches != null && release(watches, watch -> watch.until.test(saga))) {
             byKey.remove(saga.key());
         }
     }

@@ -55,7 +55,7 @@ public final class StepSampler {
             case CAPTURING -> running.put(id, advance(before, Step.CAPTURE));
             case POSTING -> running.put(id, advance(before, Step.OUTBOX));
             case COMPLETED -> meters.took(before.step, clockMs.getAsLong() - before.sinceMs);
-            case HELD, UNDOING, COMPENSATED -> {}
+            case HELD, RELEASING, UNDOING, COMPENSATED -> {}
         }
     }
 

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.query;
 
 import java.util.List;
+import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -17,14 +18,15 @@ import pay.tessaly.money.statement.Span;
 /** What can be read from a shard. Each answer starts with a {@link Verdict}. */
 public sealed interface Query extends Encodable {
     /** What a read of a saga waits for. */
-    enum Until {
+    enum Until implements Predicate<Saga> {
         NOW,
         AUTHORIZED,
         FINAL;
 
         static final List<Until> ALL = List.of(values());
 
-        public boolean holdsFor(Saga saga) {
+        @Override
+        public boolean test(Saga saga) {
             return switch (this) {
                 case NOW -> true;
                 case AUTHORIZED ->
@@ -35,6 +37,16 @@ public sealed interface Query extends Encodable {
     }
 
     record Find(String key, Until until, long holdMs) implements Query {}
+
+    /** Gives a checkout once this seller's leg has ended, or the time is up. */
+    record AwaitLeg(String checkout, String seller, long holdMs) implements Query, Predicate<Saga> {
+        @Override
+        public boolean test(Saga saga) {
+            return !(saga instanceof Checkout found)
+                    || found.order().legOf(seller) < 0
+                    || found.hasEnded(found.order().legOf(seller));
+        }
+    }
 
     record SellerTotals(String seller, String currency) implements Query {}
 
@@ -67,6 +79,8 @@ public sealed interface Query extends Encodable {
         switch (this) {
             case Find(String key, Until until, long holdMs) ->
                 out.number(0).text(key).choice(until).number(holdMs);
+            case AwaitLeg(String checkout, String seller, long holdMs) ->
+                out.number(80).text(checkout).text(seller).number(holdMs);
             case SellerTotals(String seller, String currency) ->
                 out.number(1).text(seller).text(currency);
             case OfFinance(FinanceQuery query) -> query.write(out.number(21));
@@ -91,6 +105,7 @@ public sealed interface Query extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
+            case 80 -> new AwaitLeg(in.text(), in.text(), in.number());
             case 1 -> new SellerTotals(in.text(), in.text());
             case 21 -> new OfFinance(FinanceQuery.read(in));
             case 22 -> new Verify(in.text(), Head.read(in));

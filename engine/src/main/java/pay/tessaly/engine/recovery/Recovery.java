@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -18,12 +19,15 @@ import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LegTerms;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
@@ -123,13 +127,15 @@ public final class Recovery {
     private void searchForUndoing(GatewayCall capture, List<OperationRef> signs) {
         if (signs.isEmpty()) {
             search(capture, capture.ref(), result -> {
-                noteIfUnfinished(capture.ref(), result);
+                if (!capture.isPerLeg()) {
+                    noteIfUnfinished(capture.ref(), result);
+                }
                 release(capture, this::handOver);
             });
             return;
         }
         search(capture, signs.getFirst(), result -> {
-            if (result.isFound()) {
+            if (result.isFound() && !result.reason().equals(PerLeg.LEGS_ENDED)) {
                 leader.propose(new CheckoutCommand.Undo(capture.ref().owner(), reasonNamed(result.reason())));
             }
             searchForUndoing(capture, result.isFound() ? List.of() : signs.subList(1, signs.size()));
@@ -195,13 +201,15 @@ public final class Recovery {
         if (stage() == RecoveryStage.LIVE || provedUnfinished.contains(checkout.key())) {
             return false;
         }
-        if (checkout.phase() == Checkout.Phase.HELD && searchingForCaptures.add(checkout.key())) {
-            searchForCaptures(checkout.key(), checkout.order().legs(), true);
+        if (checkout.phase() == Checkout.Phase.HELD
+                && checkout.awaitsCaptureRequest()
+                && searchingForCaptures.add(checkout.key())) {
+            searchForCaptures(checkout.key(), checkout.waitingLegs(), true);
         }
         return checkout.phase().isUndecided();
     }
 
-    /** A manual checkout has no open call to find this out by. Any capture shows that its client had asked for all. */
+    /** A manual checkout has no open call to find this out by. A capture shows what its client had asked for. */
     private void searchForCaptures(String checkout, List<Order.Leg> legs, boolean absentForGood) {
         OperationRef capture =
                 new OperationRef(Kind.CAPTURE, checkout, legs.getFirst().seller(), 1);
@@ -212,11 +220,22 @@ public final class Recovery {
             }
             searchingForCaptures.remove(checkout);
             if (result.isFound()) {
-                leader.propose(new CheckoutCommand.Signal(checkout, CheckoutCommand.Action.CAPTURE));
+                askAgain(capture, LegTerms.ofLabel(result.reason()));
             } else if (absentForGood && result.isFinal()) {
                 provedUnfinished.add(checkout);
             }
         });
+    }
+
+    /** @param terms null if the whole checkout was captured. If its legs end alone by now, only the second command counts */
+    private void askAgain(OperationRef capture, @Nullable LegTerms terms) {
+        if (terms == null) {
+            leader.propose(new CheckoutCommand.Signal(capture.owner(), CheckoutCommand.Action.CAPTURE));
+        }
+        if (dispatcher.level().atLeast(FeatureLevel.V0_3)) {
+            leader.propose(new CheckoutCommand.CaptureLeg(
+                    capture.owner(), capture.part(), terms == null ? LegTerms.WHOLE : terms));
+        }
     }
 
     /** Fails the chosen refunds and payouts, as far as it is proved that they were never made. Returns how many. */
@@ -236,18 +255,26 @@ public final class Recovery {
                 && book.find(submit.id()) == null) {
             return Answer.overloaded("the cluster was restored, and too many calls wait for a search of the gateway");
         }
-        if (command instanceof CheckoutCommand.Signal(String id, CheckoutCommand.Action action)) {
-            if (stage() == RecoveryStage.STANDBY) {
-                return Answer.unavailable("the cluster was restored, and waits for `tpay promote`");
-            }
-            if (action == CheckoutCommand.Action.CANCEL
-                    && book.find(id) instanceof Checkout checkout
-                    && isLookingUp(checkout)) {
-                return Answer.unavailable(
-                        "the cluster was restored, and is finding out whether this checkout completed");
-            }
+        return switch (command) {
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
+                refusal(
+                        book.find(id),
+                        checkout -> action == CheckoutCommand.Action.CANCEL && checkout.perLeg() == null);
+            case CheckoutCommand.CancelLeg(String id, String seller) ->
+                refusal(book.find(id), checkout -> checkout.awaitsCallOn(seller));
+            case CheckoutCommand.CaptureLeg _ -> refusal(null, _ -> false);
+            default -> null;
+        };
+    }
+
+    /** @param givesUp whether the call would give up something of the checkout that the lost cluster may have captured */
+    private @Nullable Answer refusal(@Nullable Saga saga, Predicate<Checkout> givesUp) {
+        if (stage() == RecoveryStage.STANDBY) {
+            return Answer.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
-        return null;
+        return saga instanceof Checkout checkout && givesUp.test(checkout) && isLookingUp(checkout)
+                ? Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed")
+                : null;
     }
 
     /** Whether refunds and payouts that the gateway has shown get past the pause. None can be sent meanwhile. */

@@ -4,6 +4,7 @@ import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
@@ -25,6 +26,8 @@ import pay.tessaly.money.saga.Verdict;
  * AUTHORIZING ─► HELD ─► CAPTURING ─► POSTING ─► COMPLETED
  *      └──────────┴──────────┴─ declined, canceled or timed out ─► UNDOING ─► COMPENSATED
  * </pre>
+ *
+ * One whose legs end {@link PerLeg one by one} stays HELD until the last is decided, and completes by way of RELEASING.
  */
 public final class Checkout implements Saga {
     private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
@@ -34,6 +37,7 @@ public final class Checkout implements Saga {
 
     private static final int CAPTURE_ASKED = 1;
     private static final int CAPTURES_IN_DOUBT = 2;
+    private static final int PER_LEG = 4;
     private static final int HAS_RETURNS = 256;
 
     public enum Phase {
@@ -45,7 +49,9 @@ public final class Checkout implements Saga {
         POSTING,
         COMPLETED,
         UNDOING,
-        COMPENSATED;
+        COMPENSATED,
+        /** Some legs were sold alone and none is undecided. The rest of the hold is being voided. */
+        RELEASING;
 
         static final List<Phase> ALL = List.of(values());
 
@@ -97,7 +103,9 @@ public final class Checkout implements Saga {
     }
 
     Verdict cancel(Reason why, Context context) {
-        if (phase == Phase.POSTING || phase == Phase.COMPLETED) {
+        if (phase == Phase.POSTING
+                || phase == Phase.COMPLETED
+                || (steps.perLeg != null && steps.perLeg.soldAmount() > 0)) {
             return Verdict.ALREADY_COMPLETED;
         }
         if (phase.isUndecided()) {
@@ -120,7 +128,11 @@ public final class Checkout implements Saga {
 
     Verdict expire(Context context) {
         if (context.nowMs() >= dueMs()) {
-            giveUp(Reason.TIMED_OUT, context);
+            if (phase == Phase.HELD && steps.perLeg != null) {
+                steps.perLeg.expire(context);
+            } else {
+                giveUp(Reason.TIMED_OUT, context);
+            }
             advance(context);
         }
         return Verdict.OK;
@@ -143,7 +155,7 @@ public final class Checkout implements Saga {
             steps.ifOpen(kind, leg, context.effects()::opened);
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
             steps.open(kind, leg, context);
-        } else if (step.isDeclined()) {
+        } else if (step.isDeclined() && (kind == Kind.AUTHORIZATION || steps.perLeg == null)) {
             giveUp(kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED, context);
         } else if (kind == Kind.REVERSAL) {
             post(EntryKind.CAPTURE_REVERSED, leg, step, context);
@@ -152,10 +164,12 @@ public final class Checkout implements Saga {
         return true;
     }
 
-    /** The ledger has acknowledged one of this checkout's entries. Returns whether it was the last. */
-    boolean posted(Context context) {
+    /** The ledger has acknowledged one of this checkout's entries. Returns whether that changed it. */
+    boolean posted(Entry entry, Context context) {
         unposted--;
-        if (unposted > 0) {
+        if (steps.perLeg != null) {
+            steps.perLeg.posted(order.legOf(entry.seller()), context);
+        } else if (unposted > 0) {
             return false;
         }
         advance(context);
@@ -180,9 +194,42 @@ public final class Checkout implements Saga {
     }
 
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
+    public boolean isSold(int leg) {
+        return steps.perLeg != null
+                ? steps.perLeg.state(leg).isSold()
+                : phase == Phase.POSTING || phase == Phase.COMPLETED;
+    }
+
+    /** Release 0.2 refunded nothing before the ledger had the sale. */
     public boolean isSold(int leg, FeatureLevel level) {
-        return steps.capture(leg).hasSucceeded()
-                && (phase == Phase.COMPLETED || (phase == Phase.POSTING && level.atLeast(FeatureLevel.V0_3)));
+        return isSold(leg) && (phase != Phase.POSTING || level.atLeast(FeatureLevel.V0_3));
+    }
+
+    /** The leg as it is captured, which may be for less than the order has. */
+    public Order.Leg sold(int leg) {
+        return steps.sold(leg);
+    }
+
+    /** Null unless its client has captured or canceled a single leg. */
+    public @Nullable PerLeg perLeg() {
+        return steps.perLeg;
+    }
+
+    /** Whether its client may still capture or cancel this leg alone. */
+    public boolean awaitsCallOn(String seller) {
+        int leg = order.legOf(seller);
+        return leg != NO_LEG
+                && awaitsCaptureRequest()
+                && (steps.perLeg == null || steps.perLeg.state(leg) == PerLeg.State.WAITING);
+    }
+
+    public List<Order.Leg> waitingLegs() {
+        return order.legs().stream().filter(leg -> awaitsCallOn(leg.seller())).toList();
+    }
+
+    /** Whether the leg's status can no longer change. */
+    public boolean hasEnded(int leg) {
+        return isFinal() || (steps.perLeg != null && steps.perLeg.state(leg).hasEnded());
     }
 
     public Returns returns() {
@@ -197,7 +244,7 @@ public final class Checkout implements Saga {
     /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */
     void clawedBack(boolean captureFailed, Context context) {
         if (phase.isUndecided() || phase == Phase.UNDOING) {
-            if (captureFailed) {
+            if (captureFailed && steps.perLeg == null) {
                 giveUp(Reason.CAPTURE_DECLINED, context);
             }
             advance(context);
@@ -224,19 +271,21 @@ public final class Checkout implements Saga {
     }
 
     private boolean isReversalDue(int leg) {
-        return steps.reversal(leg).withheldNext()
-                < order.legs().get(leg).split().amount();
+        return steps.reversal(leg).withheldNext() < sold(leg).split().amount();
     }
 
-    private void giveUp(Reason why, Context context) {
+    void giveUp(Reason why, Context context) {
         if (phase.isUndecided()) {
             capturesInDoubt = phase == Phase.AUTHORIZING && mayCaptureEarly(context.level());
             phase = Phase.UNDOING;
             steps.reason = why;
+            if (steps.perLeg != null) {
+                steps.perLeg.undo();
+            }
         }
     }
 
-    private void advance(Context context) {
+    void advance(Context context) {
         version++;
         changedAtMs = Math.max(changedAtMs, context.nowMs());
         Phase before;
@@ -244,9 +293,13 @@ public final class Checkout implements Saga {
             before = phase;
             phase = switch (phase) {
                 case AUTHORIZING -> steps.authorization().hasSucceeded() ? Phase.HELD : phase;
-                case HELD -> captureAsked || !order.manualCapture() ? captureLegs(context) : phase;
+                case HELD ->
+                    steps.perLeg != null
+                            ? steps.perLeg.advance(this, context)
+                            : captureAsked || !order.manualCapture() ? captureLegs(context) : phase;
                 case CAPTURING -> steps.allCaptured() ? postSales(context) : phase;
                 case POSTING -> unposted == 0 ? Phase.COMPLETED : phase;
+                case RELEASING -> unposted == 0 && !steps.anyOpen() ? Phase.COMPLETED : phase;
                 case UNDOING -> undo(context);
                 case COMPLETED, COMPENSATED -> phase;
             };
@@ -272,12 +325,16 @@ public final class Checkout implements Saga {
     /** Sellers are credited only now, so money that may still be given back can never be paid out. */
     private Phase postSales(Context context) {
         for (int leg = 0; leg < order.legCount(); leg++) {
-            if (steps.reversal(leg).isReduced()) {
-                context.clawbacks().review(this, leg, true, context);
-            }
-            post(EntryKind.SALE, leg, steps.capture(leg), context);
+            postSale(leg, context);
         }
         return Phase.POSTING;
+    }
+
+    void postSale(int leg, Context context) {
+        if (steps.reversal(leg).isReduced()) {
+            context.clawbacks().review(this, leg, true, context);
+        }
+        post(EntryKind.SALE, leg, steps.capture(leg), context);
     }
 
     /**
@@ -306,7 +363,7 @@ public final class Checkout implements Saga {
     }
 
     private void post(EntryKind kind, int leg, Step step, Context context) {
-        Order.Leg sold = order.legs().get(leg);
+        Order.Leg sold = sold(leg);
         Split split =
                 step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
         unposted++;
@@ -316,18 +373,21 @@ public final class Checkout implements Saga {
 
     @Override
     public long dueMs() {
-        return phase.isUndecided() ? deadlineMs : Long.MAX_VALUE;
+        return phase.isUndecided() && (phase != Phase.HELD || awaitsCaptureRequest()) ? deadlineMs : Long.MAX_VALUE;
     }
 
     /** Whether it is a manual checkout whose hold ends at {@link #dueMs} unless its client calls. */
     public boolean awaitsCaptureRequest() {
-        return order.manualCapture() && !captureAsked && phase.isUndecided();
+        return order.manualCapture()
+                && !captureAsked
+                && phase.isUndecided()
+                && (steps.perLeg == null || steps.perLeg.count(PerLeg.State.WAITING) > 0);
     }
 
     /** Every other phase has a call or an entry under way. */
     @Override
     public boolean isIdle() {
-        return phase == Phase.HELD;
+        return phase == Phase.HELD && unposted == 0 && !steps.anyOpen();
     }
 
     @Override
@@ -398,9 +458,13 @@ public final class Checkout implements Saga {
                 .number(version)
                 .number((captureAsked ? CAPTURE_ASKED : 0)
                         | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
+                        | (steps.perLeg == null ? 0 : PER_LEG)
                         | (returns.isEmpty() ? 0 : HAS_RETURNS))
                 .number(unposted);
         out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
+        if (steps.perLeg != null) {
+            steps.perLeg.write(out);
+        }
         if (!returns.isEmpty()) {
             returns.write(out);
         }
@@ -418,6 +482,7 @@ public final class Checkout implements Saga {
         checkout.unposted = in.count();
         checkout.deadlineMs = checkout.createdAtMs + in.number();
         checkout.changedAtMs = checkout.createdAtMs + in.number();
+        checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
         checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
         return checkout;
     }

@@ -22,6 +22,8 @@ public sealed interface CheckoutCommand extends Command {
     int END_HOLD_WATCH = 15;
     int WAKE_DUE = 20;
     int PARK = 21;
+    int CAPTURE_LEG = 30;
+    int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
@@ -94,6 +96,30 @@ public sealed interface CheckoutCommand extends Command {
         @Override
         public void write(Encoder out) {
             out.number(SIGNAL).text(id).choice(action);
+        }
+    }
+
+    record CaptureLeg(String id, String seller, LegTerms terms) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            terms.write(out.number(CAPTURE_LEG).text(id).text(seller));
+        }
+    }
+
+    record CancelLeg(String id, String seller) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(CANCEL_LEG).text(id).text(seller);
         }
     }
 
@@ -218,6 +244,8 @@ public sealed interface CheckoutCommand extends Command {
             case SETTLE -> new Settle(Outcome.read(in));
             case SUBMIT -> new Submit(in.text(), Order.read(in), in.remaining() > 0 && in.flag());
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
+            case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));
+            case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);

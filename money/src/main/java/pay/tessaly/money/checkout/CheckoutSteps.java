@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
@@ -26,6 +27,10 @@ public final class CheckoutSteps implements Encodable {
 
     /** The checkout's, kept here because the calls that undo it carry it. */
     Checkout.Reason reason = Checkout.Reason.NONE;
+
+    /** The checkout's too, since it has the captures' amounts. The checkout stores both. */
+    @Nullable
+    PerLeg perLeg;
 
     CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
         this.checkout = checkout;
@@ -54,6 +59,12 @@ public final class CheckoutSteps implements Encodable {
 
     public Step reversal(int leg) {
         return reversals[leg];
+    }
+
+    Order.Leg sold(int leg) {
+        Order.Leg ordered = order.legs().get(leg);
+        Split terms = perLeg == null ? null : perLeg.terms(leg);
+        return terms == null ? ordered : new Order.Leg(ordered.seller(), terms);
     }
 
     boolean allCaptured() {
@@ -118,16 +129,20 @@ public final class CheckoutSteps implements Encodable {
             return;
         }
         String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
-        long amount =
-                leg == NO_LEG ? order.total() : order.legs().get(leg).split().amount();
+        long amount = leg == NO_LEG ? order.total() : sold(leg).split().amount();
         String subject = kind == Kind.AUTHORIZATION
                 ? order.paymentMethod()
                 : (kind == Kind.REVERSAL ? captures[leg] : authorization).operation();
         GatewayCall call = step.call(kind, checkout, seller, amount, order.currency(), subject);
-        action.accept(
-                kind == Kind.VOID || kind == Kind.REVERSAL || (kind == Kind.CAPTURE && voiding.hasSucceeded())
-                        ? call.because(reason.name().toLowerCase(Locale.ROOT))
-                        : call);
+        if (kind == Kind.VOID || kind == Kind.REVERSAL || (kind == Kind.CAPTURE && voiding.hasSucceeded())) {
+            call = call.because(
+                    reason == Checkout.Reason.NONE
+                            ? PerLeg.LEGS_ENDED
+                            : reason.name().toLowerCase(Locale.ROOT));
+        } else if (kind == Kind.CAPTURE && perLeg != null) {
+            call = call.because(LegTerms.label(sold(leg).split()));
+        }
+        action.accept(call);
     }
 
     @Override

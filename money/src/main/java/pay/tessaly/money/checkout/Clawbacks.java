@@ -17,7 +17,7 @@ import pay.tessaly.money.saga.Verdict;
  *
  * <ol>
  *   <li>The seller, up to what they were credited and haven't refunded. That much can't be refunded any more.
- *   <li>Refunds due, up to the refunds in flight; or all of it, if the checkout hasn't completed.
+ *   <li>Refunds due, up to the refunds in flight; or all of it, if the leg isn't sold.
  *   <li>A break: the shopper got back more than they paid. It is negative if an undone checkout's shopper got less.
  * </ol>
  *
@@ -154,6 +154,7 @@ public final class Clawbacks {
     /** Brings one leg's entries in line with its state. Debits of the seller go first, so that no payout slips between. */
     private final class Review {
         private final Checkout checkout;
+        private final int leg;
         private final Order.Leg sold;
         private final Step capture;
         private final Step reversal;
@@ -164,14 +165,14 @@ public final class Clawbacks {
             this.checkout = checkout;
             this.balance = balance;
             this.context = context;
-            sold = checkout.order().legs().get(leg);
+            this.leg = leg;
+            sold = checkout.sold(leg);
             capture = checkout.steps().capture(leg);
             reversal = checkout.steps().reversal(leg);
         }
 
         void run(boolean isBeingSold) {
-            Checkout.Phase phase = checkout.phase();
-            boolean isSold = isBeingSold || phase == Checkout.Phase.POSTING || phase == Checkout.Phase.COMPLETED;
+            boolean isSold = isBeingSold || checkout.isSold(leg);
             // A fact may come before its capture's answer. If that names another operation, the fact isn't this leg's.
             boolean isOwn = capture.isOpen()
                     || (capture.hasSucceeded() && capture.operation().equals(balance.capture));

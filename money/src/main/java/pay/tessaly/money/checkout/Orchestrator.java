@@ -60,12 +60,17 @@ public final class Orchestrator implements SagaStateMachine {
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
                 // A completion is shown before this commits, so its time must stay that of the decision.
                 Context forSales = level.atLeast(FeatureLevel.V0_3) ? context.timeless() : context;
-                outbox.acknowledge(ledgerShard, upTo, owed -> posted(owed, isSale(owed) ? forSales : context));
+                outbox.acknowledge(
+                        ledgerShard, upTo, owed -> posted(owed, completedBy(owed) != null ? forSales : context));
                 yield Verdict.OK;
             }
             case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
             case CheckoutCommand.Signal signal ->
                 change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
+            case CheckoutCommand.CaptureLeg(String id, String seller, LegTerms terms) ->
+                change(id, checkout -> PerLeg.capture(checkout, seller, terms, context), context);
+            case CheckoutCommand.CancelLeg(String id, String seller) ->
+                change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.WakeDue(int limit) -> {
@@ -120,21 +125,29 @@ public final class Orchestrator implements SagaStateMachine {
             }
         }
         if (changed) {
-            checkouts.changed(requireNonNull(checkout), context.effects());
+            changed(requireNonNull(checkout), context);
         }
         return Verdict.OK;
     }
 
     /** One that waits for the ledger is never packed, so there is one object for it, and its count needs no saving. */
-    private void posted(Checkout checkout, Context context) {
-        if (checkout.posted(context)) {
-            checkouts.changed(checkout, context.effects());
+    private void posted(Checkout checkout, Entry entry, Context context) {
+        if (checkout.posted(entry, context)) {
+            changed(checkout, context);
         }
+    }
+
+    private void changed(Checkout checkout, Context context) {
+        PerLeg legs = checkout.perLeg();
+        if (legs != null) {
+            legs.recordEnded(checkout, refundable.archive());
+        }
+        checkouts.changed(checkout, context.effects());
     }
 
     private void posted(Outbox.Owed owed, Context context) {
         if (owed.waiting() != null) {
-            posted(owed.waiting(), context);
+            posted(owed.waiting(), owed.entry(), context);
             return;
         }
         Entry entry = owed.entry();
@@ -142,7 +155,7 @@ public final class Orchestrator implements SagaStateMachine {
             return;
         }
         if (entry.transfer().isEmpty()) {
-            posted(requireNonNull(checkouts.findOpen(entry.checkout())), context);
+            posted(requireNonNull(checkouts.findOpen(entry.checkout())), entry, context);
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted(context.nowMs(), level)) {
@@ -151,23 +164,32 @@ public final class Orchestrator implements SagaStateMachine {
         }
     }
 
-    private static boolean isSale(Outbox.Owed owed) {
-        return owed.entry().kind() == EntryKind.SALE;
+    /** The checkout of a sale, if its sales are all that it waits for. One whose legs end alone may wait for more. */
+    private @Nullable Checkout completedBy(Outbox.Owed owed) {
+        if (owed.entry().kind() != EntryKind.SALE) {
+            return null;
+        }
+        Checkout checkout = owed.waiting() != null
+                ? owed.waiting()
+                : requireNonNull(checkouts.findOpen(owed.entry().checkout()));
+        return checkout.phase() == Checkout.Phase.POSTING ? checkout : null;
     }
 
-    /** Gives the checkout of each sale in a range of the outbox, as {@link Outbox#forEach} takes it. */
+    /** Gives the posting checkout of each sale in a range of the outbox, as {@link Outbox#forEach} takes it. */
     public void forEachSale(int ledgerShard, long after, long upTo, Consumer<Checkout> action) {
         outbox.forEach(ledgerShard, after, upTo, owed -> {
-            if (isSale(owed)) {
-                action.accept(
-                        owed.waiting() != null
-                                ? owed.waiting()
-                                : requireNonNull(checkouts.findOpen(owed.entry().checkout())));
+            Checkout checkout = completedBy(owed);
+            if (checkout != null) {
+                action.accept(checkout);
             }
         });
     }
 
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
+        if (checkout.perLeg() != null && action != CheckoutCommand.Action.EXPIRE) {
+            boolean agrees = action == CheckoutCommand.Action.CANCEL && checkout.reason() != Checkout.Reason.NONE;
+            return agrees ? Verdict.OK : Verdict.CAPTURED_PER_LEG;
+        }
         return switch (action) {
             case CANCEL -> checkout.cancel(Checkout.Reason.CANCELED, context);
             case CAPTURE -> checkout.capture(context);
@@ -183,7 +205,7 @@ public final class Orchestrator implements SagaStateMachine {
         int versionBefore = checkout.version();
         Verdict verdict = event.apply(checkout);
         if (checkout.version() != versionBefore) {
-            checkouts.changed(checkout, context.effects());
+            changed(checkout, context);
         }
         return verdict == Verdict.OK ? checkout : verdict;
     }

@@ -65,14 +65,16 @@ public final class Refund implements Saga {
             Refundable refundable,
             Context context) {
         Order order = checkout.order();
-        Order.Leg sold = order.legs().get(leg);
+        Order.Leg sold = checkout.sold(leg);
         String capture = checkout.steps().capture(leg).operation();
         Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
         refund.note = note;
         boolean isSold = checkout.isSold(leg, context.level());
         Split share = isSold ? refundable.take(checkout.key(), sold, amount, context.level()) : null;
         if (share == null) {
-            refund.phase = isSold ? Phase.EXCEEDS_CAPTURED : Phase.CHECKOUT_NOT_COMPLETED;
+            refund.phase = isSold || checkout.phase() == Checkout.Phase.COMPLETED
+                    ? Phase.EXCEEDS_CAPTURED
+                    : Phase.CHECKOUT_NOT_COMPLETED;
         } else {
             refund.split = share;
             refund.post(EntryKind.REFUND_RESERVED, "", context);

@@ -104,7 +104,7 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
     /** Returns whether anything was left to refund. */
     private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
         long left = checkout.isSold(part.leg, context.level())
-                ? refundable.left(checkout.key(), checkout.order().legs().get(part.leg))
+                ? refundable.left(checkout.key(), checkout.sold(part.leg))
                 : 0;
         if (left > 0) {
             sagas.add(Refund.start(part.key, checkout, part.leg, left, note, refundable, context), context.effects());

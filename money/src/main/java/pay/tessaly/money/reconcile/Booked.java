@@ -9,7 +9,9 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Saga;
@@ -21,7 +23,20 @@ public record Booked(Movement movement, String checkout, String seller) implemen
     /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */
     public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
         switch (item.kind()) {
-            case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
+            case Stored.CHECKOUT -> {
+                Checkout checkout = Checkout.read(item.key(), item.value());
+                PerLeg legs = checkout.perLeg();
+                for (int leg = 0; leg < checkout.order().legCount(); leg++) {
+                    // A leg that ended alone has a record of its own.
+                    if (legs == null || !legs.state(leg).hasEnded()) {
+                        forEachIn(checkout, leg, action);
+                    }
+                }
+            }
+            case Stored.ENDED_LEG -> {
+                EndedLeg ended = EndedLeg.read(item.key(), item.value());
+                forEachIn(ended.checkout(), ended.leg(), action);
+            }
             case Stored.REFUND, Stored.PAYOUT -> {
                 Saga saga = transferIn(item);
                 // A returned payout was archived before, when it was paid.
@@ -56,32 +71,17 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         return all;
     }
 
+    private static void forEachIn(Checkout checkout, int leg, Consumer<Booked> action) {
+        Order.Leg sold = checkout.sold(leg);
+        String currency = checkout.order().currency();
+        long amount = sold.split().amount();
+        CheckoutSteps steps = checkout.steps();
+        offer(steps.capture(leg), Movement.Type.CAPTURE, currency, amount, checkout.key(), sold.seller(), action);
+        offer(steps.reversal(leg), Movement.Type.REFUND, currency, amount, checkout.key(), sold.seller(), action);
+    }
+
     private static void forEachIn(Saga saga, Consumer<Booked> action) {
         switch (saga) {
-            case Checkout checkout -> {
-                Order order = checkout.order();
-                for (int leg = 0; leg < order.legs().size(); leg++) {
-                    Order.Leg sold = order.legs().get(leg);
-                    long amount = sold.split().amount();
-                    CheckoutSteps steps = checkout.steps();
-                    offer(
-                            steps.capture(leg),
-                            Movement.Type.CAPTURE,
-                            order.currency(),
-                            amount,
-                            saga.key(),
-                            sold.seller(),
-                            action);
-                    offer(
-                            steps.reversal(leg),
-                            Movement.Type.REFUND,
-                            order.currency(),
-                            amount,
-                            saga.key(),
-                            sold.seller(),
-                            action);
-                }
-            }
             case Refund refund ->
                 offer(
                         refund.step(),

@@ -76,7 +76,7 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
         Step step = parent.kind() == OperationRef.Kind.REVERSAL
                 ? checkout.steps().reversal(leg)
                 : checkout.steps().capture(leg);
-        long amount = checkout.order().legs().get(leg).split().amount() - step.withheld();
+        long amount = checkout.sold(leg).split().amount() - step.withheld();
         if (refundOf(parent) instanceof Refund refund) {
             step = refund.step();
             amount = refund.split().amount();

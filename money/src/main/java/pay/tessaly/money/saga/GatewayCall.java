@@ -6,12 +6,19 @@ package pay.tessaly.money.saga;
  * @param sinceMs when the intent was committed, by the wall clock. Its key wasn't used before
  * @param subject the payment method, or the gateway's id of the operation that this one builds on
  * @param reason why a void's or reversal's checkout is undone, which the gateway keeps for a restore. A capture has one once
- *     it {@link #isBarred is barred}. Otherwise empty
+ *     it {@link #isBarred is barred}, or if it {@link #isPerLeg is of one leg}. Otherwise empty
  */
 public record GatewayCall(OperationRef ref, long sinceMs, long amount, String currency, String subject, String reason) {
+    /** Starts the reason of a capture that its client asked for alone. The capture's terms follow. */
+    public static final String PER_LEG = "per_leg:";
+
+    public boolean isPerLeg() {
+        return reason.startsWith(PER_LEG);
+    }
+
     /** Whether it is a capture whose hold is voided. No copy can succeed any more, so it need only be looked up. */
     public boolean isBarred() {
-        return ref.kind() == OperationRef.Kind.CAPTURE && !reason.isEmpty();
+        return ref.kind() == OperationRef.Kind.CAPTURE && !reason.isEmpty() && !isPerLeg();
     }
 
     public GatewayCall because(String why) {

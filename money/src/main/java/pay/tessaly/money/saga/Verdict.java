@@ -17,7 +17,12 @@ public enum Verdict implements Reply {
     ALREADY_PAID,
     /** Only for {@link Transfer#unlessItFails}. */
     WOULD_FAIL,
-    NOT_COMPLETED;
+    NOT_COMPLETED,
+    CAPTURED_PER_LEG,
+    CAPTURED_WHOLE,
+    LEG_ALREADY_CAPTURED,
+    LEG_ALREADY_CANCELED,
+    EXCEEDS_LEG;
 
     public static final List<Verdict> ALL = List.of(values());
 

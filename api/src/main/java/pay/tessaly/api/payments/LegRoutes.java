@@ -1,0 +1,52 @@
+package pay.tessaly.api.payments;
+
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Access;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LegTerms;
+import pay.tessaly.money.journal.Split;
+
+/** Captures and cancels one leg of a manual checkout. */
+public final class LegRoutes {
+    private static final String LEG = "/v1/checkouts/{id}/legs/{seller}";
+    private static final Set<String> TERMS = Set.of("amount", "fee", "tax");
+
+    public static final List<Route> ALL = List.of(
+            new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture),
+            new Route("POST", LEG + "/cancel", Access.CHECKOUT, LegRoutes::cancel));
+
+    private LegRoutes() {}
+
+    private static void capture(Exchange exchange) {
+        String seller = exchange.id(5, "seller");
+        SagaCall<Checkout> call = about(exchange, seller);
+        call.requireRoom();
+        LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
+        call.write(new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms));
+    }
+
+    private static LegTerms terms(Fields body) {
+        return new LegTerms(
+                body.whole("amount", 1, Split.MAX_AMOUNT, LegTerms.UNSET),
+                body.whole("fee", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
+                body.whole("tax", 0, Split.MAX_AMOUNT, LegTerms.UNSET));
+    }
+
+    private static void cancel(Exchange exchange) {
+        String seller = exchange.id(5, "seller");
+        about(exchange, seller)
+                .write(new CheckoutCommand.CancelLeg(exchange.target().segment(3), seller));
+    }
+
+    /** A call on the checkout whose wait and status code go by this seller's leg. */
+    static SagaCall<Checkout> about(Exchange exchange, String seller) {
+        exchange.requireLevel(FeatureLevel.V0_3);
+        return PaymentRoutes.checkout(exchange).aboutLeg(seller);
+    }
+}

@@ -1,0 +1,33 @@
+calls:
+  POST /v1/checkouts/{id}/legs/{seller}/capture:
+    operationId: captureLeg
+    summary: Capture one seller's leg of a manual checkout, for its amount or less
+    description: >-
+      The leg posts and ends alone. The status code and `wait` go by the leg, so 200 means that it has ended.
+      It can be repeated with the same terms. An empty body, or none, captures all of the leg.
+    query: [wait]
+    body: LegTerms
+    answers: {200: Checkout, 202: Checkout}
+  POST /v1/checkouts/{id}/legs/{seller}/cancel:
+    operationId: cancelLeg
+    summary: Drop one seller's leg of a manual checkout
+    description: It can be repeated. Once the leg's capture is asked for it gets 409; refund the leg instead.
+    query: [wait]
+    answers: {200: Checkout, 202: Checkout}
+
+schemas:
+  LegTerms:
+    type: object
+    description: None may exceed the leg's own. The amount defaults to the leg's, and fee and tax to their share of it.
+    properties:
+      amount: {$ref: Amount}
+      fee: {$ref: Part}
+      tax: {$ref: Part}
+  LegCapture:
+    type: object
+    description: What a leg that is captured alone is captured for. Its sale and refunds go by these.
+    required: [amount, fee, tax]
+    properties:
+      amount: {$ref: Amount}
+      fee: {$ref: Part}
+      tax: {$ref: Part}

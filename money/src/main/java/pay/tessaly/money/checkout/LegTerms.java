@@ -1,0 +1,58 @@
+package pay.tessaly.money.checkout;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.ProRata;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.GatewayCall;
+
+/** How much of a leg its client asks to capture. Any of the three may be {@link #UNSET}. */
+public record LegTerms(long amount, long fee, long tax) implements Encodable {
+    public static final long UNSET = -1;
+    public static final LegTerms WHOLE = new LegTerms(UNSET, UNSET, UNSET);
+
+    private static final Pattern LABEL =
+            Pattern.compile(GatewayCall.PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})");
+
+    /** The amount defaults to the leg's, and fee and tax to their share of it. Null if the result is no part of the leg. */
+    @Nullable
+    Split within(Split leg) {
+        long part = amount == UNSET ? leg.amount() : amount;
+        if (part < 1 || part > leg.amount()) {
+            return null;
+        }
+        Split share = ProRata.next(leg, Split.whole(0), part);
+        long partFee = fee == UNSET ? share.fee() : fee;
+        long partTax = tax == UNSET ? share.tax() : tax;
+        return partFee <= leg.fee() && partTax <= leg.tax() && partFee + partTax <= part
+                ? new Split(part, partFee, partTax)
+                : null;
+    }
+
+    /** What the gateway keeps with the capture, so that a restored cluster can book it as it was booked before. */
+    static String label(Split split) {
+        return GatewayCall.PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax();
+    }
+
+    /** Null for the label of any other capture. */
+    public static @Nullable LegTerms ofLabel(String label) {
+        Matcher parts = LABEL.matcher(label);
+        return parts.matches()
+                ? new LegTerms(
+                        Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3)))
+                : null;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(amount - UNSET).number(fee - UNSET).number(tax - UNSET);
+    }
+
+    static LegTerms read(Decoder in) {
+        return new LegTerms(in.number() + UNSET, in.number() + UNSET, in.number() + UNSET);
+    }
+}

@@ -1,0 +1,259 @@
+package pay.tessaly.money.checkout;
+
+import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.checkout.Checkout.Phase;
+import pay.tessaly.money.checkout.Checkout.Reason;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * The legs of a manual checkout whose client captures or cancels them one by one. The first such call makes this, and
+ * bars the calls on the whole checkout.
+ *
+ * <pre>
+ * WAITING ─► CAPTURING ─► POSTING ─► CAPTURED
+ *    │           └─► DECLINED
+ *    └─► CANCELED or EXPIRED
+ * </pre>
+ *
+ * <ul>
+ *   <li>A leg leaves {@code WAITING} once, and that fixes its terms. So its key always comes with the same request, and
+ *       it moves money at most once.
+ *   <li>A capture is never given up or reversed, since its goods have left. So its sale is posted as soon as it succeeds.
+ *   <li>The void waits until no capture is open, also when the hold expires. It would bar one that is still on its way.
+ * </ul>
+ */
+public final class PerLeg implements Encodable {
+    /** The reason of the void that frees what a completed checkout didn't capture. It is no sign of undoing. */
+    public static final String LEGS_ENDED = "legs_ended";
+
+    public enum State {
+        WAITING,
+        /** Its capture is open, or opens when the funds are held. */
+        CAPTURING,
+        POSTING,
+        CAPTURED,
+        DECLINED,
+        CANCELED,
+        EXPIRED,
+        /** The checkout is undone as a whole, which only happens before any sale. The leg's steps say the rest. */
+        UNDONE;
+
+        static final List<State> ALL = List.of(values());
+
+        boolean isUndecided() {
+            return this == WAITING || this == CAPTURING;
+        }
+
+        boolean isSold() {
+            return this == POSTING || this == CAPTURED;
+        }
+
+        boolean isDropped() {
+            return this == DECLINED || this == CANCELED || this == EXPIRED;
+        }
+
+        public boolean hasEnded() {
+            return this == CAPTURED || isDropped();
+        }
+    }
+
+    private static final class Leg {
+        State state = State.WAITING;
+
+        @Nullable
+        Split terms;
+
+        long endedAtMs;
+    }
+
+    private final List<Leg> legs;
+
+    /** The legs that the command being applied has ended. */
+    private final List<Integer> unrecorded = new ArrayList<>();
+
+    private PerLeg(List<Leg> legs) {
+        this.legs = legs;
+    }
+
+    static Verdict capture(Checkout checkout, String seller, LegTerms asked, Context context) {
+        int leg = checkout.order().legOf(seller);
+        if (leg == NO_LEG) {
+            return Verdict.SELLER_NOT_IN_CHECKOUT;
+        }
+        Split terms = asked.within(checkout.order().legs().get(leg).split());
+        if (terms == null) {
+            return Verdict.EXCEEDS_LEG;
+        }
+        if (!checkout.awaitsCallOn(seller)) {
+            PerLeg known = checkout.perLeg();
+            return known != null && terms.equals(known.terms(leg)) ? Verdict.OK : whyNot(checkout, leg);
+        }
+        Leg shipped = of(checkout).legs.get(leg);
+        shipped.state = State.CAPTURING;
+        shipped.terms = terms;
+        checkout.advance(context);
+        return Verdict.OK;
+    }
+
+    static Verdict cancel(Checkout checkout, String seller, Context context) {
+        int leg = checkout.order().legOf(seller);
+        if (leg == NO_LEG) {
+            return Verdict.SELLER_NOT_IN_CHECKOUT;
+        }
+        if (!checkout.awaitsCallOn(seller)) {
+            return checkout.reason() != Reason.NONE || (checkout.hasEnded(leg) && !checkout.isSold(leg))
+                    ? Verdict.OK
+                    : whyNot(checkout, leg);
+        }
+        PerLeg all = of(checkout);
+        all.end(leg, State.CANCELED, context);
+        all.giveUpIfAllDropped(checkout, context);
+        checkout.advance(context);
+        return Verdict.OK;
+    }
+
+    private static PerLeg of(Checkout checkout) {
+        CheckoutSteps steps = checkout.steps();
+        if (steps.perLeg == null) {
+            steps.perLeg = new PerLeg(
+                    Stream.generate(Leg::new).limit(checkout.order().legCount()).toList());
+        }
+        return steps.perLeg;
+    }
+
+    private static Verdict whyNot(Checkout checkout, int leg) {
+        PerLeg known = checkout.perLeg();
+        if (known == null || known.state(leg) == State.UNDONE) {
+            return checkout.reason() == Reason.NONE ? Verdict.CAPTURED_WHOLE : Verdict.ALREADY_COMPENSATED;
+        }
+        return known.terms(leg) == null ? Verdict.LEG_ALREADY_CANCELED : Verdict.LEG_ALREADY_CAPTURED;
+    }
+
+    /** The hold's time is up. Captures that were asked for go on. */
+    void expire(Context context) {
+        for (int leg = 0; leg < legs.size(); leg++) {
+            if (state(leg) == State.WAITING) {
+                end(leg, State.EXPIRED, context);
+            }
+        }
+    }
+
+    /** The checkout's transitions while its funds are held. */
+    Phase advance(Checkout checkout, Context context) {
+        CheckoutSteps steps = checkout.steps();
+        for (int leg = 0; leg < legs.size(); leg++) {
+            if (state(leg) == State.CAPTURING) {
+                Step capture = steps.capture(leg);
+                if (capture.isUnused()) {
+                    steps.open(Kind.CAPTURE, leg, context);
+                } else if (capture.hasSucceeded()) {
+                    checkout.postSale(leg, context);
+                    legs.get(leg).state = State.POSTING;
+                } else if (capture.isDeclined()) {
+                    end(leg, State.DECLINED, context);
+                }
+            }
+        }
+        giveUpIfAllDropped(checkout, context);
+        if (checkout.phase() != Phase.HELD || legs.stream().anyMatch(leg -> leg.state.isUndecided())) {
+            return checkout.phase();
+        }
+        if (soldAmount() < checkout.order().total()) {
+            steps.open(Kind.VOID, NO_LEG, context);
+        }
+        return Phase.RELEASING;
+    }
+
+    private void giveUpIfAllDropped(Checkout checkout, Context context) {
+        if (legs.stream().allMatch(leg -> leg.state.isDropped())) {
+            checkout.giveUp(
+                    count(State.DECLINED) > 0
+                            ? Reason.CAPTURE_DECLINED
+                            : count(State.EXPIRED) > 0 ? Reason.TIMED_OUT : Reason.CANCELED,
+                    context);
+        }
+    }
+
+    void undo() {
+        legs.stream().filter(leg -> leg.state.isUndecided()).forEach(leg -> leg.state = State.UNDONE);
+    }
+
+    /** The ledger has acknowledged an entry of this leg that the checkout waited for. The first is its sale. */
+    void posted(int leg, Context context) {
+        if (state(leg) == State.POSTING) {
+            end(leg, State.CAPTURED, context);
+        }
+    }
+
+    private void end(int leg, State state, Context context) {
+        legs.get(leg).state = state;
+        legs.get(leg).endedAtMs = context.nowMs();
+        unrecorded.add(leg);
+    }
+
+    /** Must follow every change to the checkout, and come before the checkout's own record. */
+    void recordEnded(Checkout checkout, Archive archive) {
+        for (int leg : unrecorded) {
+            EndedLeg ended = new EndedLeg(checkout, leg);
+            archive.append(Stored.ENDED_LEG, EndedLeg.key(checkout.key(), ended.seller()), ended);
+        }
+        unrecorded.clear();
+    }
+
+    public State state(int leg) {
+        return legs.get(leg).state;
+    }
+
+    /** What the leg is captured for, or null if no capture was asked for. */
+    public @Nullable Split terms(int leg) {
+        return legs.get(leg).terms;
+    }
+
+    /** For a leg that has ended. */
+    public long endedAtMs(int leg) {
+        return legs.get(leg).endedAtMs;
+    }
+
+    public long count(State state) {
+        return legs.stream().filter(leg -> leg.state == state).count();
+    }
+
+    public long soldAmount() {
+        return legs.stream()
+                .mapToLong(leg -> leg.terms != null && leg.state.isSold() ? leg.terms.amount() : 0)
+                .sum();
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(legs, (leg, to) -> {
+            to.choice(leg.state).number(leg.endedAtMs).flag(leg.terms != null);
+            if (leg.terms != null) {
+                leg.terms.write(to);
+            }
+        });
+    }
+
+    static PerLeg read(Decoder in) {
+        return new PerLeg(in.list(from -> {
+            Leg leg = new Leg();
+            leg.state = from.choice(State.ALL);
+            leg.endedAtMs = from.number();
+            leg.terms = from.flag() ? Split.read(from) : null;
+            return leg;
+        }));
+    }
+}
