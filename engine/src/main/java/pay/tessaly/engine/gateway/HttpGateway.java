@@ -115,7 +115,13 @@ public final class HttpGateway implements Gateway {
                         ref.owner(),
                         json.writeStringProperty("currency", call.currency())
                                 .writeStringProperty("payment_method", call.subject()));
-            case CAPTURE -> label("seller", ref.part(), json.writeStringProperty("authorization", call.subject()));
+            case CAPTURE -> {
+                json.writeStringProperty("authorization", call.subject())
+                        .writeObjectPropertyStart("metadata")
+                        .writeStringProperty("seller", ref.part());
+                Json.optional(json, "reason", call.isPerLeg() ? call.reason() : "");
+                json.writeEndObject();
+            }
             case VOID -> label("reason", call.reason(), json.writeStringProperty("authorization", call.subject()));
             case REVERSAL -> label("reason", call.reason(), json.writeStringProperty("capture", call.subject()));
             case REFUND -> label("refund", ref.part(), json.writeStringProperty("capture", call.subject()));

@@ -5,7 +5,7 @@ import pay.tessaly.simulation.world.Reply;
 import tools.jackson.databind.JsonNode;
 
 /** Sums of the postings in the journal's JSON. */
-final class Postings {
+public final class Postings {
     private Postings() {}
 
     /** @param side {@code debit} or {@code credit} */
@@ -24,7 +24,7 @@ final class Postings {
         return sum(entry, "", side);
     }
 
-    static long balance(JsonNode entry, String account) {
+    public static long balance(JsonNode entry, String account) {
         return sum(entry, account, "credit") - sum(entry, account, "debit");
     }
 

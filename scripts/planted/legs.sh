@@ -1,0 +1,16 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Per-leg capture.
+plant void-before-leg legs checkout/PerLeg 'anyMatch(leg -> leg.state.isUndecided())' 'anyMatch(leg -> leg.state == State.WAITING)'
+plant rest-not-voided legs checkout/PerLeg 'soldAmount() < checkout.order().total()' 'count(State.CANCELED) > 0'
+plant leg-terms-replaced legs checkout/PerLeg 'terms.equals(known.terms(leg))' 'known.terms(leg) != null'
+plant leg-shown-unposted legs api/LegView 'case CAPTURING, POSTING ->' 'case CAPTURING ->' 'case CAPTURED ->' 'case POSTING, CAPTURED ->'
+plant leg-and-whole legs checkout/Orchestrator 'checkout.perLeg() != null && action != CheckoutCommand.Action.EXPIRE' false
+plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'order.legs().get(leg)'
+plant leg-booked-twice legs reconcile/Booked 'legs == null || !legs.state(leg).hasEnded()' true
+plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'
+plant leg-void-undoes restored-legs recovery/Recovery '!result.reason().equals(PerLeg.LEGS_ENDED)' true
+plant leg-terms-forgotten restored-legs recovery/Recovery 'LegTerms.ofLabel(result.reason())' null
+plant leg-cancel-unsearched restored-legs recovery/Recovery 'checkout -> checkout.awaitsCallOn(seller)' '_ -> false'
+plant leg-proves-others restored-legs recovery/Recovery 'if (!capture.isPerLeg())' 'if (true)'

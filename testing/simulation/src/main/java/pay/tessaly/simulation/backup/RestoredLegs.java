@@ -1,0 +1,118 @@
+package pay.tessaly.simulation.backup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/** Holds whose legs were captured after the backup. The restored cluster must book each as it was, and move no money again. */
+public final class RestoredLegs implements Scenario {
+    private static final String REDUCED = "{\"amount\": 600, \"fee\": 7, \"tax\": 33}";
+    private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "expired");
+    private static final long WEEK_MS = 7 * 86_400_000L;
+
+    private final World world;
+    private final Client client;
+    private final Copier copier;
+
+    public RestoredLegs(World world) {
+        this.world = world;
+        client = world.client();
+        world.gateway().setWeather(Weather.INSTANT);
+        place("expired", "tok");
+        world.machines().forEach(Machine::kill);
+        world.time().passMs(WEEK_MS - 86_400_000);
+        world.machines().forEach(Machine::start);
+        HOLDS.forEach(id -> place(id, "tok"));
+        place("undone", "tok_decline_second_capture");
+        post("half/legs/b/capture", "");
+        copier = new Copier(world);
+    }
+
+    @Override
+    public String unfinished() {
+        return copier.copies().isEmpty() ? "no backup is taken" : "";
+    }
+
+    @Override
+    public void inspect() {
+        Copier.Copy copy = copier.copies().getFirst();
+        Disk backup = copier.write(copy);
+        HOLDS.forEach(id -> post(id + "/legs/a/capture", REDUCED));
+        post("resent/legs/b/cancel", "");
+        post("resent/legs/c/capture", "");
+        post("undone/capture", "");
+        Map<String, JsonNode> before = new TreeMap<>();
+        HOLDS.forEach(id -> before.put(id, legs(id).path(0).path("capture")));
+        expect(client.await("GET", "/v1/checkouts/resent?wait=5", ""), "/status", "completed");
+        expect(client.await("GET", "/v1/checkouts/undone?wait=5", ""), "/status", "compensated");
+        int movedBefore = movements().size();
+
+        world.machines().forEach(Machine::kill);
+        world.time().passMs(2 * 86_400_000);
+        new RestoreSteps(world).startAndPromote(copy, backup);
+
+        // Its void is no sign that it was undone.
+        expect(post("resent/legs/a/capture", REDUCED), "/legs/0/status", "captured");
+        expect(post("resent/legs/c/capture", ""), "/legs/2/status", "captured");
+        // These were refused before. The first captures that they find were refunded.
+        post("undone/legs/a/capture", "");
+        expect(client.await("GET", "/v1/checkouts/undone?wait=9", ""), "/status", "compensated");
+        // A new capture says nothing of the other legs.
+        expect(post("half/legs/c/capture", ""), "/legs/2/status", "captured");
+        for (String id : List.of("forgotten", "half")) {
+            expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");
+        }
+        world.time().passMs(70_000);
+        for (String id : List.of("resent", "forgotten")) {
+            expect(post(id + "/legs/b/cancel", ""), "/legs/1/status", "canceled");
+        }
+        expect(post("forgotten/legs/c/cancel", ""), "/legs/2/status", "canceled");
+        for (String id : HOLDS) {
+            expect(client.await("GET", "/v1/checkouts/" + id + "?wait=9", ""), "/status", "completed");
+            Violation.unless(
+                    legs(id).path(0).path("capture").equals(before.get(id)), "%s was booked as %s", id, legs(id));
+        }
+        Violation.unless(movements().size() == movedBefore + 1, "only one capture is new among %s", movements());
+        long payable = client.get("/v1/accounts/seller:a:payable?currency=USD")
+                .path("balance")
+                .asLong();
+        Violation.unless(payable == HOLDS.size() * 560L, "seller a has %d", payable);
+    }
+
+    private List<OperationRecord> movements() {
+        return world.gateway().operations().stream()
+                .filter(each -> each.type() == OperationType.CAPTURE || each.type() == OperationType.REFUND)
+                .toList();
+    }
+
+    private void place(String id, String token) {
+        String order = """
+            {"shopper": "u", "currency": "USD", "payment_method": "%s", "capture": "manual", "legs": [
+             {"seller": "a", "amount": 1000, "fee": 100, "tax": 80}, {"seller": "b", "amount": 500}, {"seller": "c", "amount": 70}]}""".formatted(token);
+        expect(client.await("PUT", "/v1/checkouts/" + id + "?wait=3&until=authorized", order), "/status", "authorized");
+    }
+
+    private Reply post(String path, String body) {
+        return client.await("POST", "/v1/checkouts/" + path + "?wait=9", body);
+    }
+
+    private JsonNode legs(String id) {
+        return client.get("/v1/checkouts/" + id).path("legs");
+    }
+
+    private static void expect(Reply reply, String pointer, String value) {
+        Violation.unless(
+                reply.body().at(pointer).asString("").equals(value), "%s should be %s: %s", pointer, value, reply);
+    }
+}
