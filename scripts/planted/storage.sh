@@ -10,3 +10,4 @@ plant damage-taken-for-torn damaged-logs store/LogReader 'expected >= proven' tr
 plant loss-forgotten damaged-logs store/ShardLog 'return state.lost;' 'return LogPosition.EMPTY;'
 plant no-lineage wrong-folder store/Lineage 'List<LogPosition> theirs = other.positions();' 'List<LogPosition> theirs = null; if (true) return false;'
 plant no-probation wrong-folder replica/LineageCheck 'allowsAll = false;' ''
+plant checkpoint-of-a-lagging-follower faults replica/LazyApplier 'current().write(out);' 'machine.write(out);'

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.function.Supplier;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.store.LogPosition;
@@ -11,4 +12,9 @@ import pay.tessaly.cluster.store.LogPosition;
  * @param machine the state as of {@code applied}
  */
 public record Inspection(
-        int term, boolean leading, boolean leased, LogPosition applied, Encodable machine, Archive archive) {}
+        int term, boolean leading, boolean leased, LogPosition applied, Encodable machine, Supplier<Archive> history) {
+    /** As of {@code applied}. For this or the machine a follower that lags catches up, and stops if it meets damage. */
+    public Archive archive() {
+        return history.get();
+    }
+}

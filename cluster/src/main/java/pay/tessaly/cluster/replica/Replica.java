@@ -37,7 +37,7 @@ final class Replica {
     private final CopyBackoff backoff;
 
     /** Null while it is being loaded. */
-    private @Nullable StateMachine stateMachine;
+    private @Nullable LazyApplier stateMachine;
 
     private @Nullable Voter voter;
     private @Nullable Import running;
@@ -86,7 +86,8 @@ final class Replica {
             while (store.log().nextWasCommitted()) {
                 Batch.apply(store.log().applyNext().batch(), loaded, null);
             }
-            stateMachine = loaded;
+            // A node hears of a new placement from its own copy of the directory.
+            stateMachine = new LazyApplier(loaded, id != Shard.DIRECTORY_ID);
             place();
         });
     }
@@ -94,7 +95,7 @@ final class Replica {
     /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
     private void applyUpTo(LogPosition committed) {
         ShardLog log = store.log();
-        StateMachine loaded = requireNonNull(stateMachine);
+        StateMachine loaded = requireNonNull(stateMachine).current();
         if (log.applied().index() >= committed.index() || !log.has(committed) || (voter != null && voter.isLeader())) {
             return;
         }
@@ -169,6 +170,7 @@ final class Replica {
             voter.tick();
         }
         if (stateMachine != null) {
+            stateMachine.tick();
             store.tick(stateMachine);
             if (voter == null && shard().replicaIdOf(shared.node()) != Shard.NO_REPLICA_ID) {
                 place();
@@ -198,7 +200,7 @@ final class Replica {
 
     void onCall(Message call, Consumer<Answer> reply) {
         if (call.type() == Message.Type.FETCH) {
-            export.serve(call.body(), stateMachine, reply);
+            export.serve(call.body(), stateMachine == null ? null : stateMachine.current(), reply);
         } else if (voter == null) {
             reply.accept(notHere(call, Shard.NO_REPLICA_ID));
         } else {
@@ -308,15 +310,19 @@ final class Replica {
 
     @Nullable
     Inspection inspect() {
-        return stateMachine == null
+        LazyApplier applier = stateMachine;
+        return applier == null
                 ? null
                 : new Inspection(
                         store.log().term(),
                         voter != null && voter.isLeader(),
                         voter != null && voter.holdsLease(),
                         store.log().applied(),
-                        stateMachine,
-                        store.archive());
+                        out -> guarded(() -> applier.write(out)),
+                        () -> {
+                            guarded(applier::current);
+                            return store.archive();
+                        });
     }
 
     void publish() {

@@ -23,7 +23,6 @@ import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -56,7 +55,7 @@ final class Voter implements Consensus.Owner {
     private final FloorOffers offers;
     private final boolean acceptsLoss;
     private long reportsWhileHalted;
-    private @Nullable StateMachine stateMachine;
+    private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
     private long ledMs;
@@ -103,7 +102,7 @@ final class Voter implements Consensus.Owner {
     }
 
     /** Goes on with this state machine, and with the epochs of the current placement. */
-    void resume(StateMachine current) {
+    void resume(LazyApplier current) {
         stateMachine = current;
         for (int each = 0; each < shard().replicas(); each++) {
             peers.learnEpoch(each, shard().assignments().get(each).epoch());
@@ -291,16 +290,16 @@ final class Voter implements Consensus.Owner {
 
     private void applyGuarded(LogItem committed) {
         replica.guarded(() -> {
-            StateMachine current = requireNonNull(stateMachine);
+            LazyApplier applier = requireNonNull(stateMachine);
             if (batcher != null) {
-                batcher.apply(committed, current);
+                batcher.apply(committed, applier.current());
                 return;
             }
-            Batch.apply(committed.batch(), current, null);
+            applier.add(committed.batch());
             if (isLeader() && committed.position().term() == log.term()) {
                 handOver.postponeHandBack();
                 batcher = new ProposalBatcher(
-                        reactor, requireNonNull(consensus), shared.storage(), current, replica::guarded);
+                        reactor, requireNonNull(consensus), shared.storage(), applier.current(), replica::guarded);
                 replica.publish();
             }
         });

@@ -50,6 +50,10 @@ public final class ReplicasAgree implements Scenario {
                     replica.applied().term(),
                     replica.archive().end(),
                     Arrays.hashCode(replica.machine().toBytes()));
+            if (machine.inspect(shard) == null) {
+                // It met damage as it caught up.
+                return null;
+            }
             State earlier = seen.computeIfAbsent(point, _ -> state);
             Violation.unless(
                     state.equals(earlier), "%s has %s at %s, where there was %s", machine, state, point, earlier);
