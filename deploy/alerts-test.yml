@@ -58,6 +58,7 @@ tests:
       - {series: 'tpay_open_breaks', values: '3+0x200'}
       - {series: 'tpay_storage_damage_total{part="log"}', values: '0+0x80 1+0x120'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
+      - {series: 'tpay_webhook_lag_seconds{webhook="orders"}', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '1+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
@@ -67,7 +68,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 21
+          - value: 22
   - name: a counter whose first sample is above zero raises its alert
     interval: 1m
     input_series:

@@ -128,6 +128,15 @@ groups:
           summary: 'The books and the gateway differ in {{ $value }} places'
           runbook: docs/runbook.md#breaksopen
 
+      - alert: WebhookBehind
+        expr: 'max by (webhook) (tpay_webhook_lag_seconds) > 300'
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'Webhook {{ $labels.webhook }} is {{ $value | humanizeDuration }} behind'
+          runbook: docs/runbook.md#webhookbehind
+
       - alert: ReconciliationBehind
         expr: 'max(tpay_reconciliation_lag_seconds) > 600'
         for: 15m

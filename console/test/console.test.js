@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
@@ -117,6 +117,29 @@ const sell = (id) =>
     payment_method: "tok",
     legs: [{ seller: id, amount: 1000 }],
   });
+
+test("release a seller's pending funds, find a debt and export the journal", async () => {
+  const legs = [{ seller: "courier", amount: 1000, payable_on_release: true }];
+  await api("PUT", "/v1/checkouts/parcel?wait=60", { shopper: "u", currency: "USD", payment_method: "tok", legs });
+  await page.goto(`${base}/#/sellers/courier?show=pending`);
+  await see("$10.00 pending");
+  await page.getByRole("link", { name: "parcel" }).click();
+  await see("Sellers' funds");
+  await press("Release");
+  await press("Release");
+  await see("$10.00 is released");
+  await api("PUT", "/v1/sellers/courier/payouts/all?wait=60", { currency: "USD", amount: 1000 });
+  await api("PUT", "/v1/checkouts/parcel/refunds/r?wait=60", { seller: "courier", amount: 250 });
+  await open("Sellers");
+  await page.getByRole("link", { name: "In debt" }).click();
+  await page.getByRole("row", { name: /courier.*\$2\.50/ }).waitFor();
+
+  await open("Ledger");
+  await press("Export the journal");
+  await page.getByLabel("Last day").fill("2999-01-01");
+  const [download] = await Promise.all([page.waitForEvent("download"), press("Download CSV")]);
+  assert.match(readFileSync(await download.path(), "utf8"), /funds_released,.*,seller:courier:pending,1000,0/);
+});
 
 test("a refund's dialog names its checkout, and leaves with it", async () => {
   await Promise.all([sell("a"), sell("b")]);

@@ -8,6 +8,7 @@ import { duration, money, sentence, time, words } from "../format.js";
 import { badge, button, code, empty, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
 import { returned } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
+import { pendingOfCheckout } from "./pending.js";
 import { timeline } from "./timeline.js";
 
 /** The page mustn't wait for the ledger: a silent one may be why the checkout is stuck. */
@@ -113,6 +114,7 @@ export async function checkoutPage({ id }) {
     throw failure;
   }
   const { entries, failure } = await readEntries(id);
+  const funds = await pendingOfCheckout(checkout, entries);
   return [
     h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
     heading(
@@ -129,6 +131,7 @@ export async function checkoutPage({ id }) {
         {},
         section("Timeline", null, timeline(checkout, entries)),
         section("Legs", null, legs(checkout, entries)),
+        funds,
         section(
           "Ledger entries",
           null,

@@ -1,7 +1,7 @@
 // What isn't payable yet, and who is in debt.
 
 /** @import { Child } from "../dom.js" */
-/** @import { Debt, Funds, Leg, Paged, Place, Timeline } from "../types.js" */
+/** @import { Debt, Entry, Funds, Leg, Paged, Place, Timeline } from "../types.js" */
 import { may } from "../actions.js";
 import { call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
@@ -61,8 +61,9 @@ export async function pendingOfSeller({ id, query }) {
 /** @param {Leg} leg */
 const isDeferred = (leg) => Boolean(leg.payable_at ?? leg.payable_on_release);
 
-/** The funds of the deferred legs that the ledger has. @type {(checkout: Timeline, sold: Set<string>) => Promise<Child>} */
-export async function pendingOfCheckout({ id, legs }, sold) {
+/** The funds of the deferred legs that the ledger has. @type {(checkout: Timeline, entries: Entry[]) => Promise<Child>} */
+export async function pendingOfCheckout({ id, legs }, entries) {
+  const sold = new Set(entries.filter((entry) => entry.kind === "sale").map((entry) => entry.seller));
   /** @type {Funds[]} */
   const all = await Promise.all(
     legs

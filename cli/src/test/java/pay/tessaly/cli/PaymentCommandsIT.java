@@ -3,10 +3,13 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.client.Checkout;
+import pay.tessaly.client.Debt;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Refund;
@@ -89,6 +93,39 @@ class PaymentCommandsIT {
             assertThat(tpay(0, "stuck settle " + hold + " --failed")).containsPattern("status: +declined");
             slow.process().destroyForcibly();
         }
+    }
+
+    @Test
+    void pendingFundsArePaidOutOnlyOnceTheyAreReleased() throws Exception {
+        String legs = "s-30:1000:100 --leg s-31:500 --payable s-30=release --payable s-31=2999-01-01T00:00:00Z";
+        assertThat(tpay(1, BUY.formatted("typo", "tok_visa", "s-30:1 --payable s-3=release")))
+                .contains("no --leg");
+        tpay(0, BUY.formatted("deferred", "tok_visa", legs));
+        assertThat(tpay(0, "funds list s-31")).containsPattern("deferred +USD +500 +2999-01-01");
+        try (Tessaly pay = new Tessaly(List.of(URI.create(urls.split(",", -1)[0])), key)) {
+            pay.createRefund("deferred", "r-1", "s-30", 500, WAIT);
+            assertThat(pay.getFunds("deferred", "s-30").amount()).isEqualTo(450);
+            assertThat(pay.createPayout("s-30", "early", "USD", 1, WAIT).reason())
+                    .isEqualTo("insufficient_funds");
+            assertThat(tpay(0, "funds release deferred s-30")).containsPattern("released by: +call");
+            assertThat(pay.releaseFunds("deferred", "s-30").releasedAt()).isNotNull();
+            pay.createPayout("s-30", "all", "USD", 450, WAIT);
+            pay.createRefund("deferred", "r-2", "s-30", 500, WAIT);
+
+            List<Object> seen = new ArrayList<>();
+            pay.forEachDebt(seen::add);
+            pay.forEachPending("s-31", funds -> seen.add(funds.payableAt()));
+            pay.exportJournal(Instant.EPOCH, Instant.now().plusSeconds(3600), entry -> seen.add(entry.kind()));
+            assertThat(seen)
+                    .contains(
+                            new Debt("s-30", "USD", BigInteger.valueOf(450), BigInteger.ZERO),
+                            Instant.parse("2999-01-01T00:00:00Z"),
+                            "funds_drawn");
+        }
+        assertThat(tpay(0, "ledger debts")).containsPattern("s-30 +USD +450 +0");
+        assertThat(tpay(0, "ledger export --from 2020-01-01 --csv"))
+                .startsWith("posted_at,")
+                .containsPattern("funds_released,.*,seller:s-30:pending,450,0");
     }
 
     @Test

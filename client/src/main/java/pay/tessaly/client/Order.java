@@ -1,7 +1,11 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a checkout asks for.
@@ -13,7 +17,28 @@ public record Order(
     public static final long DEFAULT_TIMEOUT_S = 900;
 
     /** One seller's part, in minor units. The amount includes the tax, and the seller earns it less fee and tax. */
-    public record Leg(String seller, long amount, long fee, long tax) {}
+    public record Leg(
+            String seller,
+            long amount,
+            long fee,
+            long tax,
+            @JsonInclude(Include.NON_NULL) @Nullable Instant payableAt,
+            @JsonInclude(Include.NON_DEFAULT) boolean payableOnRelease) {
+        /** One that is payable as soon as it is sold. */
+        public Leg(String seller, long amount, long fee, long tax) {
+            this(seller, amount, fee, tax, null, false);
+        }
+
+        /** The seller's share is pending until this time, or an earlier {@link Tessaly#releaseFunds}. */
+        public Leg withPayableAt(Instant time) {
+            return new Leg(seller, amount, fee, tax, time, payableOnRelease);
+        }
+
+        /** The seller's share is pending until {@link Tessaly#releaseFunds}. */
+        public Leg withPayableOnRelease() {
+            return new Leg(seller, amount, fee, tax, payableAt, true);
+        }
+    }
 
     public enum Capture {
         AUTOMATIC,

@@ -1,10 +1,13 @@
 package pay.tessaly.client;
 
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -71,6 +74,54 @@ public final class Tessaly implements AutoCloseable {
     public Balance getBalance(String account, String currency) throws TessalyException, InterruptedException {
         return JSON.readValue(
                 connection.send("GET", Paths.account(account, currency), "").text(), Balance.class);
+    }
+
+    /** Makes a deferred leg's funds payable now. It can be repeated. */
+    public Funds releaseFunds(String checkout, String seller) throws TessalyException, InterruptedException {
+        return JSON.readValue(
+                connection
+                        .send("POST", Paths.leg(checkout, seller) + "/release", "")
+                        .text(),
+                Funds.class);
+    }
+
+    public Funds getFunds(String checkout, String seller) throws TessalyException, InterruptedException {
+        return JSON.readValue(
+                connection
+                        .send("GET", Paths.leg(checkout, seller) + "/funds", "")
+                        .text(),
+                Funds.class);
+    }
+
+    /** Visits the seller's legs that have something pending, newest first. */
+    public void forEachPending(String seller, Consumer<Funds> action) throws TessalyException, InterruptedException {
+        forEach(Paths.path("/v1/sellers/{}/pending-funds?limit=1000", seller), "funds", Funds.class, action);
+    }
+
+    /** Visits each payable balance that is below zero. */
+    public void forEachDebt(Consumer<Debt> action) throws TessalyException, InterruptedException {
+        forEach("/v1/debts?limit=1000", "debts", Debt.class, action);
+    }
+
+    /** Visits the entries that were posted from {@code from} to just before {@code to}, each seller's in order. */
+    public void exportJournal(Instant from, Instant to, Consumer<JournalEntry> action)
+            throws TessalyException, InterruptedException {
+        String target = Paths.path("/v1/journal?limit=1000&from={}&to={}", from.toString(), to.toString());
+        forEach(target, "entries", JournalEntry.class, action);
+    }
+
+    /** Follows a list to its end. The target has a query already. */
+    private <T> void forEach(String target, String field, Class<T> type, Consumer<T> action)
+            throws TessalyException, InterruptedException {
+        String after = "";
+        for (boolean more = true; more; ) {
+            JsonNode page = connection
+                    .send("GET", target + Paths.path("&after={}", after), "")
+                    .json();
+            page.path(field).forEach(item -> action.accept(JSON.treeToValue(item, type)));
+            after = page.path("next").asString("");
+            more = page.required("more").asBoolean();
+        }
     }
 
     private <T> T call(String method, String path, String action, String body, Wait wait, Class<T> type)

@@ -13,12 +13,14 @@ import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.cli.settlement.Amounts;
 import pay.tessaly.cli.settlement.ClearingPosting;
 import pay.tessaly.cli.settlement.FileCheck;
+import pay.tessaly.cli.settlement.JournalShares;
 import pay.tessaly.cli.settlement.SettlementFile;
 import pay.tessaly.cli.settlement.Spool;
 import picocli.CommandLine;
@@ -37,7 +39,9 @@ import tools.jackson.databind.node.ObjectNode;
         })
 public final class ReconcileCommand extends RemoteCommand implements Callable<Integer> {
     private static final int MAX_BREAKS_SHOWN = 100;
-    private static final int JOURNAL_PAGE_ENTRIES = 10_000;
+
+    /** The journal is read from this long before the period, since the gateway's days needn't be those of UTC. */
+    private static final Duration MARGIN = Duration.ofDays(1);
 
     @Parameters(
             arity = "0..1",
@@ -155,24 +159,28 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
 
     private JsonNode compare(Spool spool) throws InterruptedException, IOException {
         Progress entries = new Progress("%,d entries read from the journal");
-        String next = remote().follow("/v1/journal", "", JOURNAL_PAGE_ENTRIES, "entries", entry -> {
+        Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
+        JournalShares journal = new JournalShares(remote(), start, null);
+        journal.readOn(entry -> {
             ClearingPosting.forEachIn(entry, from, before, spool::add);
             entries.step();
         });
         FileCheck check = new FileCheck();
         spool.drainInto(check, new Progress("%d%% compared")::reach);
+        Consumer<JsonNode> addIfKnown = entry -> {
+            ClearingPosting.forEachIn(entry, Instant.MAX, Instant.MAX, check::addPosting);
+            entries.step();
+        };
+        if (start != null && check.lacksPostings()) {
+            new JournalShares(remote(), null, start).readOn(addIfKnown);
+        }
         for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
             if (Set.of("pending", "authorized", "compensating").contains(statusOf(saga.getValue()))) {
                 check.excuse(saga.getKey());
             }
         }
         // A saga that ended after its shard was read has its entries there by now.
-        remote().follow(
-                        "/v1/journal",
-                        next,
-                        JOURNAL_PAGE_ENTRIES,
-                        "entries",
-                        entry -> ClearingPosting.forEachIn(entry, Instant.MAX, Instant.MAX, check::addPosting));
+        journal.readOn(addIfKnown);
         remote().pages(
                         "/v1/late-facts",
                         fields(),

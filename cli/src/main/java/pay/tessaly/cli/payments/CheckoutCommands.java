@@ -4,7 +4,9 @@ import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.cli.remote.Remote.json;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import pay.tessaly.cli.remote.Money;
@@ -73,8 +75,16 @@ public final class CheckoutCommands extends PaymentCommand {
                 description = "Undo it if it isn't captured by then. Default: " + Order.DEFAULT_TIMEOUT_S + ".")
         private long timeoutS = Order.DEFAULT_TIMEOUT_S;
 
+        @Option(
+                names = "--payable",
+                paramLabel = "SELLER=TIME|release",
+                description =
+                        "Keep a seller's share pending until a time such as 2027-02-01T00:00:00Z, or `funds release`.")
+        private Map<String, String> payable = new HashMap<>();
+
         Order order() {
-            Order order = new Order(shopper, currency, token, legs).withTimeout(Duration.ofSeconds(timeoutS));
+            Order order = new Order(shopper, currency, token, PayableTerms.apply(payable, legs))
+                    .withTimeout(Duration.ofSeconds(timeoutS));
             return manual ? order.withManualCapture() : order;
         }
     }

@@ -1,0 +1,36 @@
+package pay.tessaly.cli.payments;
+
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.client.Order;
+
+/** The {@code --payable} flags of a checkout. */
+final class PayableTerms {
+    private PayableTerms() {}
+
+    /** A mistyped seller is refused, since the leg that was meant would be payable at once. */
+    static List<Order.Leg> apply(Map<String, String> bySeller, List<Order.Leg> legs) {
+        for (String seller : bySeller.keySet()) {
+            if (legs.stream().noneMatch(leg -> leg.seller().equals(seller))) {
+                throw new CommandFailure("--payable names " + seller + ", who has no --leg");
+            }
+        }
+        return legs.stream().map(leg -> apply(bySeller.get(leg.seller()), leg)).toList();
+    }
+
+    private static Order.Leg apply(@Nullable String terms, Order.Leg leg) {
+        try {
+            return switch (terms) {
+                case null -> leg;
+                case "release" -> leg.withPayableOnRelease();
+                default -> leg.withPayableAt(OffsetDateTime.parse(terms).toInstant());
+            };
+        } catch (DateTimeParseException _) {
+            throw new CommandFailure("--payable takes release, or a time such as 2027-02-01T00:00:00Z, not " + terms);
+        }
+    }
+}
