@@ -46,7 +46,9 @@ export function refund({ id, legs, currency }, entries) {
   const sellers = choice(
     "Seller",
     "seller",
-    legs.map((leg) => [leg.seller, `${leg.seller} (${money(returned(leg, entries).left, currency)} left)`]),
+    legs
+      .filter((leg) => leg.status === "captured")
+      .map((leg) => [leg.seller, `${leg.seller} (${money(returned(leg, entries).left, currency)} left)`]),
     typed?.seller,
   );
   ask(

@@ -16,5 +16,10 @@ export function returned(leg, entries) {
   const refunded = total("refund_", "gateway:clearing");
   const waiting = total("refund_", "platform:refunds_due");
   const chargedBack = total("chargeback", "gateway:clearing");
-  return { refunded, waiting, chargedBack, left: Math.max(0, leg.amount - refunded - waiting - chargedBack) };
+  return {
+    refunded,
+    waiting,
+    chargedBack,
+    left: Math.max(0, (leg.capture ?? leg).amount - refunded - waiting - chargedBack),
+  };
 }

@@ -36,7 +36,7 @@
  * @property {{entries: number, lag_ms: number}} outbox
  */
 
-/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, payable_at?: string, payable_on_release?: boolean}} Leg */
+/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, capture?: {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean}} Leg */
 
 /**
  * @typedef {object} Checkout
@@ -48,6 +48,7 @@
  * @property {string} payment_method
  * @property {string} capture
  * @property {number} total
+ * @property {boolean} [per_leg]
  * @property {Leg[]} legs
  * @property {string} created_at
  * @property {string} [finished_at]

@@ -25,5 +25,27 @@ public record Checkout(
         COMPENSATED
     }
 
-    public record Leg(String seller, long amount, long fee, long tax, String status) {}
+    public Leg leg(String seller) {
+        return legs.stream()
+                .filter(leg -> leg.seller.equals(seller))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** What a leg that is captured alone is captured for. */
+    public record Capture(long amount, long fee, long tax) {}
+
+    /** @param reason why a leg that ended alone was canceled */
+    public record Leg(
+            String seller,
+            long amount,
+            long fee,
+            long tax,
+            String status,
+            @Nullable Capture capture,
+            @Nullable String reason) {
+        public boolean hasEnded() {
+            return !status.equals("pending") && !status.equals("capturing");
+        }
+    }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
 import pay.tessaly.client.TessalyException.OutcomeUnknown;
 import pay.tessaly.client.TessalyException.Rejected;
@@ -69,23 +70,62 @@ public final class Connection implements AutoCloseable {
      */
     public JsonNode sendAndWait(String method, String path, String action, String json, Wait wait)
             throws TessalyException, InterruptedException {
+        return sendAndWait(
+                method,
+                path,
+                action,
+                json,
+                wait,
+                "",
+                answer -> wait.isOverAt(answer.path("status").asString("")));
+    }
+
+    /**
+     * Captures or cancels one leg, and then follows its checkout until that leg has ended or the wait is over.
+     *
+     * @param action {@code /capture} or {@code /cancel}
+     */
+    public JsonNode sendAndAwaitLeg(String checkout, String seller, String action, String json, Wait wait)
+            throws TessalyException, InterruptedException {
+        return sendAndWait(
+                "POST",
+                Paths.checkout(checkout),
+                Paths.path("/legs/{}", seller) + action,
+                json,
+                Wait.untilFinal(wait.limit()),
+                Paths.path("&leg={}", seller),
+                answer -> Tessaly.JSON
+                        .treeToValue(answer, Checkout.class)
+                        .leg(seller)
+                        .hasEnded());
+    }
+
+    /** @param subject more of each read's query */
+    private JsonNode sendAndWait(
+            String method,
+            String path,
+            String action,
+            String json,
+            Wait wait,
+            String subject,
+            Predicate<JsonNode> isOver)
+            throws TessalyException, InterruptedException {
         long endNanos = System.nanoTime() + wait.limit().toNanos();
         // A hold must leave time for its answer, or a saved write would end as unknown.
         Duration hold = min(min(wait.limit(), MAX_HOLD), retries.deadline().dividedBy(2));
         JsonNode latest = send(method, path + action + wait.query(hold), json, hold, retries.deadline())
                 .json();
-        while (!wait.isOverAt(latest.path("status").asString(""))
-                && until(endNanos).toMillis() > 0) {
-            Duration left = until(endNanos);
+        while (!isOver.test(latest) && until(endNanos).toMillis() > 0) {
+            Duration left = until(endNanos).plusMillis(1);
             hold = min(left, MAX_HOLD);
             try {
-                latest = send("GET", path + wait.query(hold), "", hold, left.plus(retries.attemptTimeout()))
+                latest = send("GET", path + wait.query(hold) + subject, "", hold, left.plus(retries.attemptTimeout()))
                         .json();
             } catch (TessalyException savedAllTheSame) {
                 break;
             }
             // An overloaded node answers without holding, and mustn't be asked again at once.
-            if (!wait.isOverAt(latest.path("status").asString(""))) {
+            if (!isOver.test(latest)) {
                 Thread.sleep(min(retries.firstPause(), until(endNanos)));
             }
         }

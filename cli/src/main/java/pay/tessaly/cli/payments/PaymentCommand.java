@@ -50,6 +50,25 @@ abstract class PaymentCommand extends RemoteCommand {
         output.object(remote().callAndWait("GET", path, "", "", patience.forRead()));
     }
 
+    /** Prints the checkout, and fails unless this seller's leg has the status that was asked for. */
+    final void expectLeg(JsonNode checkout, String seller, String wanted) {
+        output.object(checkout);
+        String status = checkout.path("legs")
+                .valueStream()
+                .filter(leg -> leg.path("seller").asString().equals(seller))
+                .findFirst()
+                .orElseThrow()
+                .path("status")
+                .asString();
+        if (status.equals("capturing")) {
+            throw CommandFailure.unsettled(
+                    "the capture is saved, and still under way. Run the same command to wait more");
+        }
+        if (!status.equals(wanted)) {
+            throw new CommandFailure("the leg of " + seller + " is " + status);
+        }
+    }
+
     /** Prints the answer, and fails unless its status is one of those that were asked for. */
     final void expect(JsonNode answer, String... wanted) {
         output.object(answer);

@@ -71,6 +71,11 @@ public record Remote(Connection connection) {
         return explaining(() -> connection.sendAndWait(method, path, action, body, wait));
     }
 
+    public JsonNode callAndAwaitLeg(String checkout, String seller, String action, String body, Wait wait)
+            throws InterruptedException {
+        return explaining(() -> connection.sendAndAwaitLeg(checkout, seller, action, body, wait));
+    }
+
     /** Follows a list to its end. A page names the next in its JSON or, if it is CSV, in a header. */
     public void pages(String path, Map<String, Object> parameters, Consumer<Reply> each) throws InterruptedException {
         Map<String, Object> paged = new LinkedHashMap<>(parameters);

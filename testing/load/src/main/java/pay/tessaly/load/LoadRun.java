@@ -43,6 +43,9 @@ public final class LoadRun {
 
     private static final int BYTES_A_LEG = 50;
 
+    /** A marketplace order's operations and entries are kept whole. */
+    private static final int BYTES_A_MARKET_LEG = 4000;
+
     /** Hears how a run is going. It is called on the thread that calls {@link #run}. */
     public interface Listener {
         /** The {@link System#nanoTime} of second 0 of the workload, which is told a little before it comes. */
@@ -138,7 +141,7 @@ public final class LoadRun {
         }
         gateways.schedule(workload, base, startEpochMs, nodeUrls);
         Peers.enrol(options.part(), gateways.mail(runMs));
-        Traffic traffic = new Traffic(history, clock, nodes, loops, listener::progress);
+        Traffic traffic = new Traffic(history, clock, nodes, gatewayUrls, loops, listener::progress);
         listener.started(clock.originNanos());
         Traffic.Measured measured = traffic.play();
 
@@ -201,7 +204,12 @@ public final class LoadRun {
 
     private void checkMemory() {
         double checkouts = workload.checkoutsPerBase() * base / options.part().count();
-        double bytes = checkouts * (BYTES_A_CHECKOUT + BYTES_A_LEG * workload.meanCartSize());
+        double bytes = checkouts
+                * (BYTES_A_CHECKOUT
+                        + BYTES_A_LEG * workload.meanCartSize()
+                        + BYTES_A_MARKET_LEG
+                                * workload.meanCartSize()
+                                * workload.client().marketplace().ordersPerCheckout());
         if (bytes > Runtime.getRuntime().maxMemory()) {
             throw new LoadFailure(String.format(
                     Locale.ROOT,

@@ -52,6 +52,7 @@ public final class Audit {
                                     + " entries were made during the run for ids that are not its own, so it can't vouch for them; is another client writing?");
         }
 
+        gateway.market.check(journal.isWhole(), skewUs);
         long[] checkoutFinalUs = new long[history.plan().checkouts()];
         Arrays.parallelSetAll(checkoutFinalUs, new CheckoutAudit(history, gateway, journal, skewUs)::check);
         long[] transferFinalUs = new long[history.transferCount()];

@@ -23,6 +23,7 @@ final class GatewayFacts {
     final Movements captures;
     final Movements reversals;
     final Movements transferred;
+    final MarketFacts market;
 
     private record Span(long fromUs, long toUs) {}
 
@@ -37,6 +38,7 @@ final class GatewayFacts {
     GatewayFacts(History history) {
         this.history = history;
         plan = history.plan();
+        market = new MarketFacts(history);
         checkouts = new GatewayTrail(plan.checkouts());
         transfers = new GatewayTrail(history.transferCount());
         authorizations = new Movements(plan.checkouts());
@@ -49,10 +51,15 @@ final class GatewayFacts {
     }
 
     int partOf(GatewayOperation operation) {
-        return plan.ids().partOf(operation.transfer().isEmpty() ? operation.checkout() : operation.transfer());
+        return plan.ids().partOf(operation.checkout(), operation.transfer());
     }
 
     synchronized void add(GatewayOperation operation) {
+        if (plan.ids().isMarketOrder(operation.checkout())) {
+            operations.increment();
+            market.add(operation);
+            return;
+        }
         boolean isTransfer = !operation.transfer().isEmpty();
         int number = isTransfer
                 ? plan.ids().number(operation.transfer(), history.transferCount())

@@ -68,6 +68,9 @@ final class JournalFacts {
     }
 
     Visibility add(JournalEntry entry) {
+        if (plan.ids().isMarketOrder(entry.checkout())) {
+            return new Visibility(unclaimed(entry).possibleUs(), gateway.market.add(entry));
+        }
         String transferId = transferId(entry);
         int number = transferId.isEmpty()
                 ? plan.ids().number(entry.checkout(), plan.checkouts())
@@ -87,8 +90,7 @@ final class JournalFacts {
     }
 
     int partOf(JournalEntry entry) {
-        String transferId = transferId(entry);
-        return plan.ids().partOf(transferId.isEmpty() ? entry.checkout() : transferId);
+        return plan.ids().partOf(entry.checkout(), transferId(entry));
     }
 
     private static String transferId(JournalEntry entry) {

@@ -13,6 +13,10 @@ public final class Accounts {
         return "seller:" + seller + ":payable";
     }
 
+    public static String pending(String seller) {
+        return "seller:" + seller + ":pending";
+    }
+
     public static String inTransit(String seller) {
         return "seller:" + seller + ":in_transit";
     }

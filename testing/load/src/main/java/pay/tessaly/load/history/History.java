@@ -1,11 +1,14 @@
 package pay.tessaly.load.history;
 
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.load.plan.MarketOrder;
 import pay.tessaly.load.plan.Plan;
 import pay.tessaly.load.workload.Workload;
 
@@ -32,6 +35,8 @@ public final class History {
     private final Transfer.@Nullable Returned[] returned;
     private final AtomicInteger transferCount = new AtomicInteger();
     private final Queue<BalanceRead> balanceReads = new ConcurrentLinkedQueue<>();
+
+    private final Map<String, OrderHistory> marketOrders = new ConcurrentHashMap<>();
 
     public History(Plan plan) {
         this.plan = plan;
@@ -143,6 +148,17 @@ public final class History {
     /** The fee and tax that a succeeded refund's answer showed. */
     public Transfer.@Nullable Returned returned(int refund) {
         return returned[refund];
+    }
+
+    public OrderHistory add(MarketOrder order) {
+        OrderHistory seen = new OrderHistory(order, findings);
+        marketOrders.put(order.id(), seen);
+        return seen;
+    }
+
+    /** By id. */
+    public Map<String, OrderHistory> marketOrders() {
+        return marketOrders;
     }
 
     public Collection<BalanceRead> balanceReads() {

@@ -14,6 +14,7 @@ public final class Ids {
     /** From {@link #number}: the id ends like this run's, but no part could have made it. */
     public static final int MALFORMED = -3;
 
+    private static final String MARKET = "m-";
     private static final int RADIX = 32;
     private static final int SCRAMBLED_LENGTH = 13;
     private static final int RUN_LENGTH = 7;
@@ -52,6 +53,22 @@ public final class Ids {
     public String of(int number) {
         return lastDigits(HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number)), SCRAMBLED_LENGTH)
                 + run;
+    }
+
+    String ofMarketOrder(int number) {
+        return MARKET + of(number);
+    }
+
+    /** Whether it is the id of a marketplace order of any part of this run. */
+    public boolean isMarketOrder(String id) {
+        return id.startsWith(MARKET) && id.endsWith(run);
+    }
+
+    /** The part that an operation or an entry belongs to. Either id may be empty. */
+    public int partOf(String checkout, String transfer) {
+        return isMarketOrder(checkout)
+                ? partOf(checkout.substring(MARKET.length()))
+                : partOf(transfer.isEmpty() ? checkout : transfer);
     }
 
     /** The part that made an id. One that none made counts as this part's. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.load.workload.Workload;
 
 /**
@@ -35,7 +36,9 @@ public final class Plan {
         SHOPPER,
         SAMPLE,
         CLIENT,
-        CAPTURE
+        CAPTURE,
+        MARKET,
+        MARKET_ORDER
     }
 
     public Plan(Workload workload, double base, Part part, int workers, long runMs) {
@@ -170,6 +173,13 @@ public final class Plan {
             return Capture.LEFT_OPEN;
         }
         return draw < manual.share() * (manual.leftOpen() + manual.canceled()) ? Capture.CANCELED : Capture.SHIPPED;
+    }
+
+    /** The marketplace order that is placed together with this checkout, if there is one. */
+    public @Nullable MarketOrder marketOrder(int checkout) {
+        return uniform(Draw.MARKET, checkout) < workload.client().marketplace().ordersPerCheckout()
+                ? MarketOrder.draw(this, checkout, new SplittableRandom(hash(Draw.MARKET_ORDER, checkout)))
+                : null;
     }
 
     public boolean isManual(int checkout) {

@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 import pay.tessaly.load.audit.Outcomes;
 import pay.tessaly.load.history.History;
 import pay.tessaly.load.history.Latencies;
+import pay.tessaly.load.history.OrderHistory;
+import pay.tessaly.load.history.RunClock;
+import pay.tessaly.load.history.ShownOrder;
 import pay.tessaly.load.history.Status;
 import pay.tessaly.load.plan.Plan;
 import pay.tessaly.load.traffic.Traffic;
@@ -116,6 +119,22 @@ public record Scoring(
                 faults.stream().map(fault -> (long) (fault.fromS() * 1e6)).toList());
     }
 
+    private void countMarketOrders(Map<Figure, Double> figures) {
+        for (OrderHistory order : history.marketOrders().values()) {
+            ShownOrder shown = order.shown();
+            figures.merge(Figure.MARKET_ORDERS, 1.0, Double::sum);
+            figures.merge(Figure.MARKET_CHALLENGES, order.challengedUs == RunClock.NEVER ? 0.0 : 1, Double::sum);
+            figures.merge(Figure.MARKET_FULL_REFUNDS, order.fullRefund.equals("succeeded") ? 1.0 : 0, Double::sum);
+            for (int leg = 0; shown != null && leg < shown.legs().size(); leg++) {
+                figures.merge(Figure.MARKET_LEGS_CAPTURED, shown.legs().get(leg).isCaptured() ? 1.0 : 0, Double::sum);
+                figures.merge(
+                        Figure.MARKET_LEGS_RELEASED,
+                        order.leg(leg).releasedUs == RunClock.NEVER ? 0.0 : 1,
+                        Double::sum);
+            }
+        }
+    }
+
     private Map<Figure, Double> figures() {
         WindowMeter headline = measured.windows().stream()
                 .filter(meter -> meter.window().equals(history.plan().workload().headline()))
@@ -128,6 +147,7 @@ public record Scoring(
         figures.put(Figure.COMPLETED, (double) outcomes.endedAs(Status.COMPLETED));
         figures.put(Figure.COMPENSATED, (double) outcomes.endedAs(Status.COMPENSATED));
         figures.put(Figure.LEFT_OPEN, (double) outcomes.endedAs(Status.AUTHORIZED));
+        countMarketOrders(figures);
         figures.put(Figure.PAYOUTS_AND_REFUNDS, (double) history.transferCount());
         figures.put(Figure.BALANCE_READS, (double) history.balanceReads().size());
         figures.put(Figure.JOURNAL_ENTRIES, (double) outcomes.entries());

@@ -61,6 +61,11 @@ final class Client {
         return unfinished == 0;
     }
 
+    /** How many requests are open, or waiting to be sent. */
+    int unfinished() {
+        return unfinished;
+    }
+
     int anyNode() {
         return stage.nodes().pick(random, Nodes.NONE);
     }
@@ -76,6 +81,20 @@ final class Client {
                 node,
                 target,
                 timeoutMs,
+                response -> finish(() -> {
+                    inspect(target, response);
+                    then.accept(response);
+                }));
+    }
+
+    /** One attempt, at any node. */
+    void send(String method, String target, byte[] body, Consumer<Response> then) {
+        unfinished++;
+        connections.write(
+                anyNode(),
+                method,
+                target,
+                body,
                 response -> finish(() -> {
                     inspect(target, response);
                     then.accept(response);

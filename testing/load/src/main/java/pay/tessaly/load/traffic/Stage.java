@@ -6,7 +6,7 @@ import pay.tessaly.load.plan.Plan;
 import pay.tessaly.load.workload.Workload;
 
 /** What all workers of a run share. */
-record Stage(History history, RunClock clock, Nodes nodes, Progress progress) {
+record Stage(History history, RunClock clock, Nodes nodes, Nodes gateways, Progress progress) {
     Plan plan() {
         return history.plan();
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.load.traffic;
 
 import io.netty.channel.EventLoopGroup;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -39,9 +40,15 @@ public final class Traffic {
     private final Watcher watcher;
 
     /** {@code loops} has one event loop more than the plan has workers. */
-    public Traffic(History history, RunClock clock, Nodes nodes, EventLoopGroup loops, Consumer<String> progressLines) {
+    public Traffic(
+            History history,
+            RunClock clock,
+            Nodes nodes,
+            List<URI> gateways,
+            EventLoopGroup loops,
+            Consumer<String> progressLines) {
         this.progressLines = progressLines;
-        stage = new Stage(history, clock, nodes, new Progress());
+        stage = new Stage(history, clock, nodes, new Nodes(gateways, "none"), new Progress());
         Set<Integer> sellersBeingPaid = ConcurrentHashMap.newKeySet();
         for (int index = 0; index < stage.plan().workers(); index++) {
             workers.add(new Worker(stage, index, loops.next(), newMeters(), sellersBeingPaid, failure));

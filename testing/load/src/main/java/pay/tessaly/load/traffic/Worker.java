@@ -32,6 +32,7 @@ final class Worker {
     private final Witness transferWitness;
     private final Shoppers shoppers;
     private final Merchants merchants;
+    private final Marketplace marketplace;
     private final Latencies lateness = new Latencies();
     private int next;
 
@@ -60,6 +61,7 @@ final class Worker {
         transferWitness = new Witness(stage, client, new Transfers(stage.history()));
         shoppers = new Shoppers(stage, client, checkouts, checkoutWitness, meters);
         merchants = new Merchants(stage, client, transferWitness, completions, meters, sellersBeingPaid);
+        marketplace = new Marketplace(stage, client, new Connections(loop, stage.gateways(), 1));
     }
 
     /** Completes when all is sent and answered, and all that was followed is final or overdue. */
@@ -94,6 +96,7 @@ final class Worker {
         lateness.add(nowUs - stage.plan().scheduledUs(next));
         shoppers.arrive(next);
         merchants.keepPace(next);
+        marketplace.keepPace(next);
         next++;
         return true;
     }
@@ -118,7 +121,8 @@ final class Worker {
                                         transferWitness,
                                         merchants.transfers().iterator())
                                 .start(openReads),
-                        loop);
+                        loop)
+                .thenComposeAsync(_ -> marketplace.sweep(), loop);
     }
 
     List<WindowMeter> meters() {

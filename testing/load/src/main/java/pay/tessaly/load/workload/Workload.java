@@ -48,7 +48,8 @@ public record Workload(
             double payoutsPerCheckout,
             int concurrentPayoutsSameSeller,
             double refundsPerCheckout,
-            ManualCapture manualCapture) {}
+            ManualCapture manualCapture,
+            Marketplace marketplace) {}
 
     /**
      * @param share of all checkouts
@@ -56,6 +57,24 @@ public record Workload(
      * @param canceled the share of holds that are canceled, as {@code leftOpen} is of those that get neither call
      */
     public record ManualCapture(double share, double withinS, double canceled, double leftOpen) {}
+
+    /**
+     * Orders whose legs end one by one, on top of the checkouts.
+     *
+     * @param withinS each step of an order comes at a uniform time up to this long after the one before
+     * @param challenged the share of orders that meet 3-D Secure, as {@code refundedAll} is of those that are sent back
+     * @param reduced a share of the legs, as the rest are
+     */
+    public record Marketplace(
+            double ordersPerCheckout,
+            double withinS,
+            double challenged,
+            double refundedAll,
+            double reduced,
+            double dropped,
+            double leftOpen,
+            double deferred,
+            double refunded) {}
 
     /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
     public static Workload read(Path file) {

@@ -152,7 +152,24 @@ final class WorkloadParser {
                 client.optional("payouts_per_checkout", 0, MAX_MULTIPLE).orElse(0),
                 client.has(group) ? (int) Math.max(1, client.whole(group, 0, 1000)) : 1,
                 client.optional("refunds_per_checkout", 0, MAX_MULTIPLE).orElse(0),
-                manualCapture(client.object("manual_capture")));
+                manualCapture(client.object("manual_capture")),
+                marketplace(client.object("marketplace")));
+    }
+
+    private static Workload.Marketplace marketplace(Fields mix) {
+        if (mix.share("dropped") + mix.share("left_open") > 1) {
+            throw mix.invalid("dropped and left_open must not sum to more than 1");
+        }
+        return new Workload.Marketplace(
+                mix.share("orders_per_checkout"),
+                mix.optional("within_s", 0, MAX_SECONDS).orElse(0),
+                mix.share("challenged"),
+                mix.share("refunded_all"),
+                mix.share("reduced"),
+                mix.share("dropped"),
+                mix.share("left_open"),
+                mix.share("deferred"),
+                mix.share("refunded"));
     }
 
     private static Workload.ManualCapture manualCapture(Fields manual) {

@@ -61,7 +61,7 @@ class TrafficTest {
                                 : empty(request.target().equals("/readyz") ? 200 : 503)))) {
             Nodes nodes = new Nodes(List.of(URI.create("http://127.0.0.1:" + server.port())), "key");
             RunClock clock = RunClock.startingAt(System.currentTimeMillis(), 0);
-            return new Played(history, new Traffic(history, clock, nodes, clientLoops, _ -> {}).play());
+            return new Played(history, new Traffic(history, clock, nodes, List.of(), clientLoops, _ -> {}).play());
         }
     }
 

@@ -1,0 +1,44 @@
+# Per-leg capture
+
+A marketplace's sellers ship on different days, and a checkout could only be captured whole. The options below were
+compared by argument, and the rules were then tested in the `legs`, `expiring-legs` and `restored-legs` suites.
+
+## Where a leg's state lives
+
+| Option | Verdict |
+| --- | --- |
+| A saga for each leg, as a refund is | The void needs to know that all have ended, so the checkout would still track each. Twice the records to keep in step |
+| A third value of `capture`, chosen when the order is made | A restore would know the mode from the order. But a shop often learns only later that an order will be split |
+| **A table in the checkout, made by the first call on a leg** | Chosen. A checkout that doesn't use it stores and allocates nothing more, and one that does is parked between shipments like any hold |
+
+## What a leg never does
+
+A whole checkout that times out refunds its captures. For a leg that would give back the money for goods that have left,
+so a leg's capture has no timeout and no reversal. That is also what lets its sale be posted at once.
+
+The gateway's void frees all that isn't captured and bars later captures, and it has no partial void. So a canceled leg frees
+nothing by itself, and the void waits for open captures, even at expiry.
+
+## Reconciliation
+
+A feed's row waits in the leader's memory until its saga's final record is written. For a leg that could be a week, and such
+rows are saved whole every few seconds. So each ended leg gets a record of its own, which is also its event. It holds the whole
+checkout, so that the event shows what a read would have shown. An order of n legs so writes about n² legs' worth of bytes, as its parking does.
+
+## Restore
+
+A restored cluster took any capture of a hold as proof that the client had asked for all. With legs, that would charge the
+shopper for those that were dropped. So a leg's capture carries its terms in the gateway's metadata, and is booked from them. Fee and
+tax are among them, since the gateway doesn't otherwise know them.
+
+It also took any void as proof that the checkout was undone, and would have refunded shipped legs. That void now has the reason
+`legs_ended`. Skipping the search for voids would have been simpler, and wrong: a leg's capture that is sent to a checkout which the lost
+cluster captured whole and refunded would credit the seller with refunded money.
+
+One case is left. A whole capture that the lost cluster refused with 409 is accepted if it is sent again first. The checkout then ends
+all or nothing, as that call asks, and the books still match the gateway.
+
+## Shortcuts that don't apply
+
+Captures' successes are gathered into one commit, and a completion is shown before its last commit. Both assume that the
+legs finish together, so both are off for these checkouts. A leg takes four commits: the call, the outcome, the sale and its acknowledgement.

@@ -1,0 +1,73 @@
+package pay.tessaly.load.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What an answer showed of a marketplace's order. The names are those of the JSON. */
+public record ShownOrder(
+        String status,
+        long version,
+        @Nullable String reason,
+        @Nullable Map<String, String> metadata,
+        @Nullable Action action,
+        List<Leg> legs) {
+    private static final List<Set<String>> STAGES = List.of(
+            Set.of("pending"),
+            Set.of("requires_action"),
+            Set.of("authorized", "capturing"),
+            Set.of("compensating"),
+            Set.of("completed", "compensated", "captured", "declined", "canceled"));
+
+    public record Action(String url) {}
+
+    public record Terms(long amount, long fee, long tax) {}
+
+    public record Leg(
+            String status,
+            @Nullable Terms capture,
+            @Nullable Long refunded) {
+        public boolean hasEnded() {
+            return isLast(status);
+        }
+
+        public boolean isCaptured() {
+            return status.equals("captured");
+        }
+    }
+
+    public boolean isFinal() {
+        return isLast(status);
+    }
+
+    /** Whether the authorization's outcome is still open. */
+    public boolean isAuthorizing() {
+        return stage(status) < stage("authorized");
+    }
+
+    /** Whether the order and each of its legs can have got here from there. */
+    public boolean mayFollow(ShownOrder earlier) {
+        return version >= earlier.version
+                && mayBecome(earlier.status, status)
+                && !(earlier.status.equals("compensating") && status.equals("completed"))
+                && IntStream.range(0, legs.size())
+                        .allMatch(leg -> mayBecome(earlier.legs.get(leg).status, legs.get(leg).status));
+    }
+
+    private static boolean mayBecome(String from, String to) {
+        return from.equals(to) || stage(from) < stage(to);
+    }
+
+    private static boolean isLast(String status) {
+        return STAGES.getLast().contains(status);
+    }
+
+    private static int stage(String status) {
+        return IntStream.range(0, STAGES.size())
+                .filter(stage -> STAGES.get(stage).contains(status))
+                .findFirst()
+                .orElse(-1);
+    }
+}

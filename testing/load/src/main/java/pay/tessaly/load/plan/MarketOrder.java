@@ -1,0 +1,102 @@
+package pay.tessaly.load.plan;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import pay.tessaly.load.workload.Workload;
+
+/**
+ * A manual checkout whose legs end one by one, and all that its client will do about it. It has the cart and the time of
+ * one of the plan's checkouts, so its sellers are those whose balances are read and paid out.
+ *
+ * @param refundsAll once it has completed, all that remains of it is refunded
+ */
+public record MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs) {
+    /** Of the shoppers who meet 3-D Secure, this share fails it, and as many leave. */
+    private static final double UNLUCKY_SHOPPERS = 0.1;
+
+    public enum Challenge {
+        NONE,
+        PASSED,
+        FAILED,
+        ABANDONED
+    }
+
+    public enum Fate {
+        SHIPPED,
+        DROPPED,
+        LEFT_OPEN
+    }
+
+    public enum Payable {
+        AT_ONCE,
+        AT_A_TIME,
+        ON_DELIVERY,
+        /** It waits for a release that never comes. */
+        NEVER
+    }
+
+    /**
+     * @param captured what a shipped leg is captured for
+     * @param refund what is refunded once it is captured, or 0
+     * @param payableUs when a leg that is payable at a time becomes so
+     */
+    public record Leg(
+            String seller,
+            long amount,
+            long fee,
+            long tax,
+            Fate fate,
+            long captured,
+            long refund,
+            Payable payable,
+            long payableUs) {}
+
+    static MarketOrder draw(Plan plan, int checkout, RandomGenerator random) {
+        Workload.Marketplace mix = plan.workload().client().marketplace();
+        double luck = random.nextDouble();
+        Challenge challenge = random.nextDouble() >= mix.challenged()
+                ? Challenge.NONE
+                : luck < UNLUCKY_SHOPPERS
+                        ? Challenge.FAILED
+                        : luck < 2 * UNLUCKY_SHOPPERS ? Challenge.ABANDONED : Challenge.PASSED;
+        return new MarketOrder(
+                plan.ids().ofMarketOrder(checkout),
+                plan.currency(checkout),
+                challenge,
+                random.nextDouble() < mix.refundedAll(),
+                IntStream.range(plan.firstLeg(checkout), plan.endLeg(checkout))
+                        .mapToObj(leg -> drawLeg(plan, leg, plan.scheduledUs(checkout), random))
+                        .toList());
+    }
+
+    private static Leg drawLeg(Plan plan, int leg, long scheduledUs, RandomGenerator random) {
+        Workload.Marketplace mix = plan.workload().client().marketplace();
+        double draw = random.nextDouble();
+        Fate fate = draw < mix.dropped()
+                ? Fate.DROPPED
+                : draw < mix.dropped() + mix.leftOpen() ? Fate.LEFT_OPEN : Fate.SHIPPED;
+        long amount = plan.amount(leg);
+        long captured = random.nextDouble() < mix.reduced() ? 1 + random.nextLong(amount) : amount;
+        return new Leg(
+                Ids.seller(plan.seller(leg)),
+                amount,
+                plan.fee(leg),
+                plan.tax(leg),
+                fate,
+                captured,
+                random.nextDouble() < mix.refunded() ? 1 + random.nextLong(captured) : 0,
+                random.nextDouble() < mix.deferred()
+                        ? Payable.values()[random.nextInt(1, Payable.values().length)]
+                        : Payable.AT_ONCE,
+                scheduledUs + (long) (random.nextDouble() * 2e6 * mix.withinS()));
+    }
+
+    public long total() {
+        return legs.stream().mapToLong(Leg::amount).sum();
+    }
+
+    public String path() {
+        return "/v1/checkouts/" + id;
+    }
+}

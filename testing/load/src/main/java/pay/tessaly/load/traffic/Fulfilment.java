@@ -1,0 +1,195 @@
+package pay.tessaly.load.traffic;
+
+import java.net.URI;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import pay.tessaly.load.history.OrderHistory;
+import pay.tessaly.load.history.Promise;
+import pay.tessaly.load.history.ShownOrder;
+import pay.tessaly.load.plan.MarketOrder;
+import pay.tessaly.load.plan.MarketOrder.Challenge;
+import pay.tessaly.load.plan.MarketOrder.Fate;
+import pay.tessaly.load.traffic.OrderCalls.Call;
+
+/** Takes one marketplace order through its challenge, its shipments, their deliveries and its refunds. */
+final class Fulfilment {
+    /** Shorter than the silence after which a request counts as unanswered. */
+    private static final String WAIT = "?wait=3";
+
+    private static final String UNTIL_AUTHORIZED = WAIT + "&until=authorized";
+    private static final long MAX_CHALLENGE_MS = 3000;
+
+    private final Stage stage;
+    private final Client client;
+    private final Consumer<String> toGateways;
+    private final OrderHistory history;
+    private final MarketOrder order;
+    private final OrderCalls calls;
+
+    /** The legs and the refunds of legs that are under way. */
+    private int errands;
+
+    /** @param toGateways posts to a path at the run's own gateways, as a shopper's browser would */
+    Fulfilment(Stage stage, Client client, Consumer<String> toGateways, OrderHistory history) {
+        this.stage = stage;
+        this.client = client;
+        this.toGateways = toGateways;
+        this.history = history;
+        order = history.order();
+        calls = new OrderCalls(stage, client, history);
+    }
+
+    void place() {
+        Map<String, Object> body = new HashMap<>(Map.of(
+                "shopper", order.id(),
+                "currency", order.currency(),
+                "capture", "manual",
+                "payment_method", order.challenge() == Challenge.NONE ? "tok_visa" : "tok_3ds",
+                "metadata", calls.metadata(),
+                "legs", order.legs().stream().map(this::json).toList()));
+        if (order.challenge() != Challenge.NONE) {
+            body.put("three_d_secure", Map.of("return_url", "https://shop.example/return"));
+        }
+        calls.awaitOrder(
+                new Call("PUT", UNTIL_AUTHORIZED, body, _ -> {}),
+                shown -> !shown.status().equals("pending"),
+                this::placed);
+    }
+
+    private Map<String, Object> json(MarketOrder.Leg leg) {
+        Map<String, Object> json = new HashMap<>(
+                Map.of("seller", leg.seller(), "amount", leg.amount(), "fee", leg.fee(), "tax", leg.tax()));
+        switch (leg.payable()) {
+            case AT_ONCE -> {}
+            case AT_A_TIME ->
+                json.put(
+                        "payable_at",
+                        Instant.EPOCH
+                                .plus(stage.clock().originEpochUs() + leg.payableUs(), ChronoUnit.MICROS)
+                                .truncatedTo(ChronoUnit.MILLIS)
+                                .toString());
+            case ON_DELIVERY, NEVER -> json.put("payable_on_release", true);
+        }
+        return json;
+    }
+
+    private void placed(ShownOrder shown) {
+        if (shown.isAuthorizing()) {
+            String page =
+                    URI.create(Objects.requireNonNull(shown.action()).url()).getRawPath();
+            client.later(client.random().nextLong(MAX_CHALLENGE_MS), () -> meetChallenge(page));
+        } else if (shown.status().equals("authorized")) {
+            ship();
+        } else {
+            awaitEnd();
+        }
+    }
+
+    private void meetChallenge(String page) {
+        if (order.challenge() == Challenge.ABANDONED) {
+            calls.awaitOrder(new Call("POST", "/cancel" + WAIT), ShownOrder::isFinal, _ -> {});
+            return;
+        }
+        history.challengedUs = stage.nowUs();
+        toGateways.accept(page + (order.challenge() == Challenge.PASSED ? "/pass" : "/fail"));
+        calls.awaitOrder(new Call("POST", "/resume" + UNTIL_AUTHORIZED), shown -> !shown.isAuthorizing(), this::placed);
+    }
+
+    private void ship() {
+        for (int leg = 0; leg < order.legs().size(); leg++) {
+            int number = leg;
+            if (order.legs().get(leg).fate() != Fate.LEFT_OPEN) {
+                errands++;
+                sometime(() -> end(number));
+            }
+        }
+    }
+
+    private void end(int number) {
+        MarketOrder.Leg leg = order.legs().get(number);
+        OrderHistory.Leg seen = history.leg(number);
+        boolean ships = leg.fate() == Fate.SHIPPED;
+        calls.awaitOrder(
+                new Call(
+                        "POST",
+                        path(leg) + (ships ? "/capture" : "/cancel") + WAIT,
+                        ships && leg.captured() < leg.amount() ? Map.of("amount", leg.captured()) : Map.of(),
+                        sentUs -> seen.askedUs = Math.min(seen.askedUs, sentUs)),
+                shown -> shown.legs().get(number).hasEnded(),
+                shown -> {
+                    if (shown.legs().get(number).isCaptured()) {
+                        refund(leg, seen);
+                        deliver(leg, seen);
+                    }
+                    errandDone();
+                });
+    }
+
+    private void refund(MarketOrder.Leg leg, OrderHistory.Leg seen) {
+        if (leg.refund() == 0) {
+            return;
+        }
+        errands++;
+        Map<String, ?> body = Map.of("seller", leg.seller(), "amount", leg.refund());
+        sometime(() -> calls.awaitStatus(
+                new Call("PUT", "/refunds/" + leg.seller() + WAIT, body, _ -> {}), stage.nowUs(), status -> {
+                    seen.refund = status;
+                    errandDone();
+                }));
+    }
+
+    private void deliver(MarketOrder.Leg leg, OrderHistory.Leg seen) {
+        LongConsumer released = sentUs -> seen.releasedUs = Math.min(seen.releasedUs, sentUs);
+        switch (leg.payable()) {
+            case AT_ONCE, NEVER -> {}
+            case ON_DELIVERY ->
+                sometime(() -> awaitRelease(new Call("POST", path(leg) + "/release", Map.of(), released)));
+            case AT_A_TIME ->
+                client.later(
+                        Math.max(0, leg.payableUs() - stage.nowUs()) / 1000,
+                        () -> awaitRelease(new Call("GET", path(leg) + "/funds")));
+        }
+    }
+
+    private void awaitRelease(Call call) {
+        calls.awaitStatus(call, stage.nowUs(), status -> {
+            if (!status.equals("released")) {
+                history.broken(Promise.PROTOCOL, "has funds that are " + status);
+            }
+        });
+    }
+
+    private void errandDone() {
+        if (--errands == 0 && order.legs().stream().noneMatch(leg -> leg.fate() == Fate.LEFT_OPEN)) {
+            awaitEnd();
+        }
+    }
+
+    private void awaitEnd() {
+        calls.awaitOrder(new Call("GET", WAIT), ShownOrder::isFinal, shown -> {
+            if (order.refundsAll() && shown.status().equals("completed")) {
+                Call call = new Call("PUT", "/full-refunds/all" + WAIT, Map.of("refund_reason", "returned"), _ -> {});
+                calls.awaitStatus(call, stage.nowUs(), status -> history.fullRefund = status);
+            }
+        });
+    }
+
+    /** Reads it once more, at the end of the run. */
+    void readAgain() {
+        calls.awaitOrder(new Call("GET", ""), _ -> true, _ -> {});
+    }
+
+    private void sometime(Runnable step) {
+        double withinS = stage.workload().client().marketplace().withinS();
+        client.later((long) (client.random().nextDouble() * withinS * 1000), step);
+    }
+
+    private static String path(MarketOrder.Leg leg) {
+        return "/legs/" + leg.seller();
+    }
+}
