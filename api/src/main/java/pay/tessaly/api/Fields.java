@@ -1,7 +1,9 @@
 package pay.tessaly.api;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.Ids;
@@ -118,6 +120,17 @@ public final class Fields {
             throw invalid(name, "must be a list of one or more strings");
         }
         return array.valueStream().map(JsonNode::stringValue).toList();
+    }
+
+    /** An object whose values are all strings. */
+    public Map<String, String> textsByName(String name, int max) {
+        JsonNode pairs = object.path(name);
+        if (!pairs.isObject() || pairs.size() > max || !pairs.valueStream().allMatch(JsonNode::isString)) {
+            throw invalid(name, "must be an object of at most " + max + " strings");
+        }
+        Map<String, String> texts = new LinkedHashMap<>();
+        pairs.forEachEntry((key, value) -> texts.put(key, value.stringValue()));
+        return texts;
     }
 
     public Problem invalid(String name, String rule) {

@@ -1,7 +1,9 @@
 package pay.tessaly.api;
 
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 
 /** What a key may do. */
@@ -11,7 +13,14 @@ public enum Scope {
     /** Payouts and the books, and every read. */
     FINANCE,
     READ_ONLY,
-    ADMIN;
+    ADMIN,
+    /** Finds, reads, cancels and refunds checkouts. It can't charge a card, see its token or read the ledger. */
+    SUPPORT,
+    /** Only {@code /metrics}, since a scraper's key lies in a configuration file. */
+    METRICS;
+
+    private static final Set<String> SUPPORT_READS =
+            Set.of("/v1/session", "/v1/search/checkouts", "/v1/recent-checkouts", "/v1/stuck-checkouts");
 
     public String label() {
         return Json.name(this).replace('_', '-');
@@ -28,11 +37,29 @@ public enum Scope {
         return this == ADMIN
                 || switch (route.access()) {
                     case OPEN, GATEWAY -> true;
-                    case READ -> this != CHECKOUT || isAboutOneCheckout(route.path());
-                    case CHECKOUT -> this == CHECKOUT;
+                    case READ -> mayRead(route.path());
+                    case CHECKOUT -> this == CHECKOUT || (this == SUPPORT && givesMoneyBack(route.path()));
                     case FINANCE -> this == FINANCE;
                     case SETUP, ADMIN -> false;
                 };
+    }
+
+    private boolean mayRead(String path) {
+        return switch (this) {
+            case FINANCE, READ_ONLY, ADMIN -> true;
+            case CHECKOUT -> isAboutOneCheckout(path);
+            case SUPPORT -> isAboutOneCheckout(path) || SUPPORT_READS.contains(path);
+            case METRICS -> path.equals("/metrics");
+        };
+    }
+
+    private static boolean givesMoneyBack(String path) {
+        return path.endsWith("/cancel") || path.endsWith("refunds/{id}");
+    }
+
+    /** Release 0.2 can't read a key of a scope that it lacks. */
+    public FeatureLevel since() {
+        return this == SUPPORT || this == METRICS ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
     }
 
     /** A checkout's entries are part of the ledger: they show fees, adjustments and what finance did about a break. */

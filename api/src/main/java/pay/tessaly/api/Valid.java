@@ -34,10 +34,28 @@ public final class Valid {
         return code;
     }
 
+    /** It may be empty. */
+    public static String text(String field, String text, int maxChars) {
+        if (text.codePointCount(0, text.length()) > maxChars || !isUnicode(text)) {
+            throw Problem.invalid(field, "must be at most " + maxChars + " characters");
+        }
+        return text;
+    }
+
+    /** Text that a person typed. Don't ask this of a program's labels: one long number in ten passes for a card's. */
+    public static String remark(String field, String text, int maxChars) {
+        if (!text(field, text, maxChars).isEmpty() && CardNumbers.occursIn(text)) {
+            throw Problem.invalid(field, "looks like a card number, which must never be stored");
+        }
+        return text;
+    }
+
+    private static boolean isUnicode(String text) {
+        return text.equals(new String(text.getBytes(UTF_8), UTF_8));
+    }
+
     public static String paymentMethod(String field, String text) {
-        if (text.isEmpty()
-                || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS
-                || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
+        if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS || !isUnicode(text)) {
             throw Problem.invalid(field, "must be 1 to 255 characters");
         }
         if (CardNumbers.occursIn(text)) {

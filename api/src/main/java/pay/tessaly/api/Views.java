@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
@@ -22,6 +23,11 @@ public final class Views {
     public static void checkout(Checkout checkout, JsonGenerator json) {
         checkoutWithoutToken(checkout, json);
         json.writeStringProperty("payment_method", checkout.order().paymentMethod());
+    }
+
+    /** A payment token can be charged again, so a support key isn't shown it. */
+    public static BiConsumer<Checkout, JsonGenerator> checkoutFor(ApiKey key) {
+        return key.scope() == Scope.SUPPORT ? Views::checkoutWithoutToken : Views::checkout;
     }
 
     public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {
@@ -47,6 +53,7 @@ public final class Views {
             Order.Leg leg = order.legs().get(i);
             split(leg.split(), json.writeStartObject().writeStringProperty("seller", leg.seller()));
             payable(order.deferral(i), json);
+            NoteViews.leg(checkout, i, json);
             LegView.progress(checkout, i, json);
             json.writeEndObject();
         }
@@ -54,6 +61,7 @@ public final class Views {
         if (checkout.perLeg() != null) {
             json.writeBooleanProperty("per_leg", true);
         }
+        NoteViews.checkout(checkout, json);
         if (checkout.awaitsCaptureRequest()) {
             json.writeStringProperty("hold_expires_at", Json.time(checkout.dueMs()));
         }
@@ -77,6 +85,8 @@ public final class Views {
         split(refund.split(), json.writeStringProperty("currency", refund.currency()));
         json.writeStringProperty("created_at", Json.time(refund.createdAtMs()));
         finishedAt(refund.finishedAtMs(), json);
+        NoteViews.declineCode(refund.step(), json);
+        NoteViews.refundNote(refund.note(), json);
     }
 
     public static void payout(Payout payout, JsonGenerator json) {
@@ -87,6 +97,7 @@ public final class Views {
         json.writeNumberProperty("amount", payout.amount())
                 .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
         finishedAt(payout.finishedAtMs(), json);
+        NoteViews.declineCode(payout.step(), json);
         if (payout.returnedAmount() > 0) {
             json.writeNumberProperty("returned_amount", payout.returnedAmount());
         }

@@ -1,5 +1,6 @@
 package pay.tessaly.node;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ import pay.tessaly.api.payments.ResentTransfers;
 import pay.tessaly.backoffice.events.EventsExtension;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
+import pay.tessaly.backoffice.search.SearchExtension;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
@@ -37,6 +39,7 @@ import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.recovery.Standby;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.Reconciliation;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
@@ -127,7 +130,7 @@ public final class Server {
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<StateMachineExtension> extensions(Reactor reactor, Shard shard, Archive archive, Books books) {
         List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsAt(endpointsOf(reactor)));
-        return List.of(
+        List<StateMachineExtension> extensions = new ArrayList<>(List.of(
                 new ReconcileExtension(
                         reactor,
                         shard,
@@ -137,7 +140,18 @@ public final class Server {
                         feedSorter,
                         meters.of(reactor)),
                 new EventsExtension(
-                        reactor, shard, archive, config.seal(), receivers, EventViews::forWebhook, meters.of(reactor)));
+                        reactor,
+                        shard,
+                        archive,
+                        config.seal(),
+                        receivers,
+                        EventViews::forWebhook,
+                        meters.of(reactor))));
+        if (books instanceof CheckoutBooks checkouts) {
+            extensions.add(new SearchExtension(
+                    archive, checkouts.shard(), config.node().logSegmentBytes()));
+        }
+        return extensions;
     }
 
     private List<HttpGateway.Endpoint> endpointsOf(Reactor reactor) {

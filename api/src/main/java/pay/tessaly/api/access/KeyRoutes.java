@@ -40,8 +40,9 @@ public final class KeyRoutes {
         String name = body.id("name");
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
-            throw body.invalid("scope", "must be checkout, finance, read-only or admin");
+            throw body.invalid("scope", "must be checkout, support, finance, read-only, metrics or admin");
         }
+        exchange.requireLevel(scope.since());
         if (name.equals(ApiKey.ROOT.name()) || exists(exchange, name)) {
             throw new Problem(409, "name_taken", "a key has or had this name; choose another");
         }

@@ -1,6 +1,7 @@
 package pay.tessaly.api.console;
 
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.engine.gateway.References;
@@ -20,7 +21,7 @@ import tools.jackson.core.JsonGenerator;
 record TimelineView(Exchange exchange, Inspection inspection) {
     void summary(JsonGenerator json) {
         Checkout checkout = inspection.checkout();
-        Views.checkout(checkout, json);
+        Views.checkoutFor(exchange.key()).accept(checkout, json);
         json.writeNumberProperty("total", checkout.order().total());
         if (!checkout.isFinal()) {
             Cause.of(inspection.calls(), checkout.isIdle() ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
@@ -75,6 +76,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         } else {
             json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : "declined");
             Json.optional(json, "gateway_operation", step.operation());
+            NoteViews.declineCode(step, json);
         }
         inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
         json.writeEndObject();

@@ -26,8 +26,16 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  * rest from the YAML files of this package, whose form {@code document.yaml} explains.
  */
 public final class OpenApi {
-    private static final List<String> AREAS =
-            List.of("payments", "legs", "ledger", "payout-runs", "reconciliation", "events", "operations", "console");
+    private static final List<String> AREAS = List.of(
+            "payments",
+            "support",
+            "legs",
+            "ledger",
+            "payout-runs",
+            "reconciliation",
+            "events",
+            "operations",
+            "console");
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
     private static final YAMLMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

@@ -61,7 +61,7 @@ public record CallbackRoute(CallbackSecrets secrets) {
 
     /** The leader compares the operation with its call. Those of release 0.2 can't, and would log the fingerprint. */
     private static Command settling(Exchange exchange, Outcome outcome, GatewayOperation operation) {
-        Command settle = Command.settle(outcome);
+        Command settle = Command.settle(outcome.readableAt(exchange.placement().featureLevel()));
         if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             return settle;
         }

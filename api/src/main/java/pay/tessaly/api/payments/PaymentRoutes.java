@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.Saga;
 /** Checkouts, refunds and payouts. */
 public final class PaymentRoutes {
     private static final Set<String> ORDER_FIELDS =
-            Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture");
+            Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture", "metadata");
     private static final Set<String> LEG_FIELDS =
             Set.of("seller", "amount", "fee", "tax", PayableFields.AT, PayableFields.ON_RELEASE);
     private static final String CHECKOUT = "/v1/checkouts/{id}";
@@ -61,12 +61,12 @@ public final class PaymentRoutes {
     private static void submit(Exchange exchange) {
         SagaCall<Checkout> call = checkout(exchange);
         call.requireRoom();
-        Order order = order(exchange.body(ORDER_FIELDS));
+        Order order = order(exchange, exchange.body(ORDER_FIELDS));
         exchange.requireLevel(order.since());
         call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order));
     }
 
-    private static Order order(Fields body) {
+    private static Order order(Exchange exchange, Fields body) {
         String capture = body.has("capture") ? body.text("capture") : "automatic";
         if (!capture.equals("automatic") && !capture.equals("manual")) {
             throw body.invalid("capture", "must be automatic or manual");
@@ -77,6 +77,7 @@ public final class PaymentRoutes {
         int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
         List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LEG_FIELDS);
         return new Order(shopper, currency, paymentMethod, timeoutS, capture.equals("manual"), legs(legs))
+                .with(Notes.metadata(exchange, body))
                 .withDeferrals(PayableFields.of(legs));
     }
 
@@ -110,13 +111,14 @@ public final class PaymentRoutes {
 
     private static void askRefund(Exchange exchange, ResentTransfers resent) {
         SagaCall<Refund> call = refund(exchange);
-        Fields body = exchange.body(Set.of("seller", "amount"));
+        Fields body = exchange.body(Set.of("seller", "amount", "refund_reason", "metadata"));
         call.write(
                 new CheckoutCommand.AskRefund(
                         exchange.target().segment(3),
                         exchange.target().segment(5),
                         body.id("seller"),
-                        body.amount("amount")),
+                        body.amount("amount"),
+                        Notes.ofRefund(exchange, body)),
                 resent);
     }
 
@@ -135,7 +137,11 @@ public final class PaymentRoutes {
     static SagaCall<Checkout> checkout(Exchange exchange) {
         String id = exchange.id(3, "id");
         return new SagaCall<>(
-                exchange, exchange.placement().owner(ShardKinds.CHECKOUT, id), id, Checkout::read, Views::checkout);
+                exchange,
+                exchange.placement().owner(ShardKinds.CHECKOUT, id),
+                id,
+                Checkout::read,
+                Views.checkoutFor(exchange.key()));
     }
 
     private static SagaCall<Refund> refund(Exchange exchange) {

@@ -24,7 +24,9 @@ final class SagaCall<S extends Saga> {
     private static final int MAX_WAIT_S = 60;
 
     /** A wait is made in parts, so that a shard soon forgets a client who has left. */
-    private static final long MAX_HOLD_MS = 10_000;
+    static final long MAX_HOLD_MS = 10_000;
+
+    static final long NO_WAIT = Long.MIN_VALUE;
 
     private static final long RETRY_MS = 100;
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,2}(\\.[0-9]{1,9})?");
@@ -53,13 +55,7 @@ final class SagaCall<S extends Saga> {
         this.key = key;
         this.reader = reader;
         this.view = view;
-        String wait = exchange.target().parameter("wait");
-        if (wait != null && !(SECONDS.matcher(wait).matches() && Double.parseDouble(wait) <= MAX_WAIT_S)) {
-            throw Problem.invalid("wait", "must be a number of seconds from 0 to " + MAX_WAIT_S);
-        }
-        deadlineMs = wait == null
-                ? Long.MIN_VALUE
-                : exchange.reactor().loop().nowMs() + (long) (Double.parseDouble(wait) * 1000);
+        deadlineMs = deadlineOf(exchange);
         until = switch (exchange.target().parameter("until")) {
             case null -> Query.Until.FINAL;
             case "final" -> Query.Until.FINAL;
@@ -74,6 +70,15 @@ final class SagaCall<S extends Saga> {
     SagaCall<S> aboutLeg(String seller) {
         leg = new Query.AwaitLeg(key, seller, 0);
         return this;
+    }
+
+    /** When the request's wait ends, or {@link #NO_WAIT}. */
+    static long deadlineOf(Exchange exchange) {
+        String wait = exchange.target().parameter("wait");
+        if (wait != null && !(SECONDS.matcher(wait).matches() && Double.parseDouble(wait) <= MAX_WAIT_S)) {
+            throw Problem.invalid("wait", "must be a number of seconds from 0 to " + MAX_WAIT_S);
+        }
+        return wait == null ? NO_WAIT : exchange.reactor().loop().nowMs() + (long) (Double.parseDouble(wait) * 1000);
     }
 
     void requireRoom() {
@@ -108,7 +113,7 @@ final class SagaCall<S extends Saga> {
     /** The saga is saved, so from here on no failure may become an error: the worst is an early answer. */
     private void awaitFrom(S saga) {
         Reactor reactor = exchange.reactor();
-        if (deadlineMs == Long.MIN_VALUE
+        if (deadlineMs == NO_WAIT
                 || (leg == null ? until : leg).test(saga)
                 || reactor.loop().nowMs() >= deadlineMs) {
             show(saga);

@@ -69,6 +69,7 @@ schemas:
       legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: OrderLeg}}
       timeout_s: {type: integer, minimum: 1, default: 900, description: It is undone if not captured by then.}
       capture: {$ref: Capture}
+      metadata: {$ref: Metadata}
   OrderLeg:
     type: object
     description: One for each seller. The amount includes the tax, and the seller earns it less fee and tax.
@@ -86,7 +87,7 @@ schemas:
     description: Final are `completed` (captured and posted) and `compensated` (no money is held or taken).
   Checkout:
     type: object
-    required: [id, status, version, shopper, currency, payment_method, timeout_s, capture, legs, created_at]
+    required: [id, status, version, shopper, currency, timeout_s, capture, legs, created_at]
     properties:
       id: {$ref: Id}
       status: {$ref: CheckoutStatus}
@@ -94,7 +95,11 @@ schemas:
       reason: {type: string, enum: [authorization_declined, capture_declined, timed_out, canceled]}
       shopper: {$ref: Id}
       currency: {$ref: Currency}
-      payment_method: {type: string}
+      payment_method: {type: string, description: "Left out in searches and webhooks, and for a support key."}
+      metadata: {$ref: Metadata}
+      decline_code: {$ref: DeclineCode}
+      refunded: {$ref: Refunded}
+      charged_back: {$ref: ChargedBack}
       timeout_s: {type: integer}
       capture: {$ref: Capture}
       per_leg: {type: boolean, description: True once a leg was captured or canceled alone. It completes if any leg is captured.}
@@ -109,6 +114,9 @@ schemas:
     type: object
     required: [seller, amount, fee, tax, status]
     properties:
+      decline_code: {$ref: DeclineCode}
+      refunded: {$ref: Refunded}
+      charged_back: {$ref: ChargedBack}
       seller: {$ref: Id}
       amount: {$ref: Amount}
       fee: {$ref: Part}
@@ -123,6 +131,8 @@ schemas:
     type: object
     required: [seller, amount]
     properties:
+      refund_reason: {$ref: RefundReason}
+      metadata: {$ref: Metadata}
       seller: {$ref: Id}
       amount: {$ref: Amount}
   Refund:
@@ -133,6 +143,10 @@ schemas:
       status: {type: string, enum: [pending, succeeded, failed]}
       version: {$ref: Version}
       reason: {type: string, enum: [checkout_not_completed, exceeds_captured, declined]}
+      decline_code: {$ref: DeclineCode}
+      refund_reason: {$ref: RefundReason}
+      metadata: {$ref: Metadata}
+      key: {type: string, description: The name of the key that made it.}
       checkout: {$ref: Id}
       seller: {$ref: Id}
       currency: {$ref: Currency}
@@ -149,6 +163,7 @@ schemas:
       status: {type: string, enum: [pending, paid, failed, returned]}
       version: {$ref: Version}
       reason: {type: string, enum: [insufficient_funds, declined, held]}
+      decline_code: {$ref: DeclineCode}
       seller: {$ref: Id}
       currency: {$ref: Currency}
       amount: {$ref: Amount}

@@ -11,7 +11,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 
 /** An archive in memory, whose positions count its records from 1. */
-final class ListArchive implements Archive {
+public final class ListArchive implements Archive {
     private record Kept(int kind, String key, byte[] bytes) {}
 
     private final List<Kept> records = new ArrayList<>();

@@ -19,7 +19,7 @@ public final class KeysCommand extends RemoteCommand {
                             names = "--scope",
                             required = true,
                             paramLabel = "SCOPE",
-                            description = "checkout, finance, read-only or admin.")
+                            description = "checkout, support, finance, read-only, metrics or admin.")
                     String scope)
             throws InterruptedException {
         JsonNode answer = remote().call("POST", "/v1/keys", fields("name", name, "scope", scope));

@@ -53,7 +53,11 @@ public final class ShardAdmission {
 
     /** A client's refund or payout. */
     public @Nullable Answer transfer() {
-        return admit(true, Priority.TRANSFER, 1, GatewayCapacity.FINAL_WITHIN_MS);
+        return transfers(1);
+    }
+
+    public @Nullable Answer transfers(int count) {
+        return admit(true, Priority.TRANSFER, count, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */

@@ -2,6 +2,7 @@ package pay.tessaly.engine.gateway;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.saga.GatewayCall;
@@ -11,8 +12,18 @@ import tools.jackson.core.JsonToken;
 
 /** The fields of a gateway's operation that matter here. */
 public record GatewayOperation(
-        String id, String type, String reference, String status, String currency, long amount, String parent) {
+        String id,
+        String type,
+        String reference,
+        String status,
+        String currency,
+        long amount,
+        String parent,
+        String declineCode) {
     private static final int MAX_ID_CHARS = 32;
+
+    /** A code is stored for ever and shown to clients, so anything else that a gateway puts there is dropped. */
+    private static final Pattern DECLINE_CODE = Pattern.compile("[ -~]{1,64}");
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
@@ -29,6 +40,7 @@ public record GatewayOperation(
         String currency = "";
         long amount = -1;
         String parent = "";
+        String declineCode = "";
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
@@ -39,10 +51,17 @@ public record GatewayOperation(
                 case "currency" -> currency = parser.getValueAsString("");
                 case "amount" -> amount = parser.getValueAsLong(-1);
                 case "parent" -> parent = parser.getValueAsString("");
+                case "decline_code" -> declineCode = declineCode(parser);
                 default -> parser.skipChildren();
             }
         }
-        return new GatewayOperation(checkedId(id), type, reference, status, currency, amount, parent);
+        return new GatewayOperation(checkedId(id), type, reference, status, currency, amount, parent, declineCode);
+    }
+
+    private static String declineCode(JsonParser parser) {
+        String code = parser.getValueAsString("");
+        parser.skipChildren();
+        return DECLINE_CODE.matcher(code).matches() ? code : "";
     }
 
     private static String checkedId(String id) {
@@ -111,7 +130,7 @@ public record GatewayOperation(
         }
         return switch (status) {
             case "succeeded" -> new GatewayResult.Decided(true, id);
-            case "declined" -> new GatewayResult.Decided(false, id);
+            case "declined" -> new GatewayResult.Decided(false, id, declineCode);
             default -> new GatewayResult.Pending(id);
         };
     }

@@ -6,9 +6,14 @@ import pay.tessaly.money.saga.Outcome;
 
 /** What one exchange with the gateway showed of an operation. */
 public sealed interface GatewayResult {
-    record Decided(boolean succeeded, String operation) implements GatewayResult {
+    record Decided(boolean succeeded, String operation, String declineCode) implements GatewayResult {
+        public Decided(boolean succeeded, String operation) {
+            this(succeeded, operation, "");
+        }
+
         public Outcome toOutcome(OperationRef ref) {
-            return new Outcome(ref, succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED, operation);
+            return new Outcome(
+                    ref, succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED, operation, declineCode);
         }
     }
 

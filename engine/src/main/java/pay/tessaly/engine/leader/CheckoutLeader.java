@@ -16,8 +16,10 @@ import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Outcome;
@@ -107,6 +109,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.RefundAll asked -> screenFullRefund(asked);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.Settle(Outcome outcome) ->
@@ -116,6 +119,21 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             case CheckoutCommand.CancelLeg leg -> screenLeg(leg.id(), leg.seller(), false);
             default -> null;
         };
+    }
+
+    /** Restored books may lack refunds that the gateway made, so they can't say what remains. A repeat gets through. */
+    private @Nullable Answer screenFullRefund(CheckoutCommand.RefundAll asked) {
+        if (orchestrator.show(FullRefund.key(asked.checkout(), asked.id())) != Verdict.NOT_FOUND) {
+            return null;
+        }
+        if (RecoveryStage.of(context.reactor().view().placement()) != RecoveryStage.LIVE) {
+            return Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
+        }
+        Answer paused = refusalIfPaused(Saga.key(asked.checkout(), asked.id()));
+        int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                ? checkout.order().legCount()
+                : 1;
+        return paused != null ? paused : admission.transfers(legs);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */

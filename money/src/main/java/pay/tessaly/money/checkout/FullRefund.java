@@ -30,8 +30,12 @@ public record FullRefund(String seller, long createdAtMs, RefundNote note, List<
     }
 
     /** No id contains a star, so it is no key of a {@link Refundable} leg. */
-    static String key(String checkout, String id) {
+    public static String key(String checkout, String id) {
         return checkout + "#*" + id;
+    }
+
+    static boolean isKey(String key) {
+        return key.indexOf('*') >= 0;
     }
 
     @Override

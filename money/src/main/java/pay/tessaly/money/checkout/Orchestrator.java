@@ -210,8 +210,8 @@ public final class Orchestrator implements SagaStateMachine {
         return verdict == Verdict.OK ? checkout : verdict;
     }
 
-    public Reply showFullRefund(String checkout, String id) {
-        return refunding.showFull(checkout, id);
+    public boolean isInMemory(String key) {
+        return holderOf(key).findOpen(key) != null;
     }
 
     /** Of those in memory, as {@link #undecidedCheckouts} and {@link #openCheckoutCount} are. */
@@ -304,7 +304,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public Reply show(String key) {
-        return holderOf(key).show(key);
+        return FullRefund.isKey(key) ? refunding.showFull(key) : holderOf(key).show(key);
     }
 
     private Sagas<?> holderOf(String key) {

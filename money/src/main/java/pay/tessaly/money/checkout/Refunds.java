@@ -50,7 +50,7 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
      * retry finds the saved record and reserves nothing, even if a declined part has made money refundable again.
      */
     Reply askAll(CheckoutCommand.RefundAll asked, Context context) {
-        FullRefund known = findFull(asked.checkout(), asked.id());
+        FullRefund known = findFull(FullRefund.key(asked.checkout(), asked.id()));
         if (known != null) {
             return known.seller().equals(asked.seller()) && known.note().agreesWith(asked.note())
                     ? show(asked.checkout(), known)
@@ -112,13 +112,13 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
         return left > 0;
     }
 
-    Reply showFull(String checkout, String id) {
-        FullRefund found = findFull(checkout, id);
-        return found == null ? Verdict.NOT_FOUND : show(checkout, found);
+    Reply showFull(String key) {
+        FullRefund found = findFull(key);
+        return found == null ? Verdict.NOT_FOUND : show(key.substring(0, key.indexOf('#')), found);
     }
 
-    private @Nullable FullRefund findFull(String checkout, String id) {
-        Archive.Item item = archive.find(FullRefund.key(checkout, id));
+    private @Nullable FullRefund findFull(String key) {
+        Archive.Item item = archive.find(key);
         return item == null ? null : FullRefund.read(item.value());
     }
 

@@ -140,6 +140,7 @@ public final class Suites {
                     FiveReplicaSuites.all(),
                     RoundSuites.all(),
                     PendingSuites.all(),
+                    SupportSuites.all(),
                     HoldSuites.all())
             .flatMap(each -> each)
             .toList();

@@ -1,0 +1,53 @@
+package pay.tessaly.api.payments;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Valid;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.money.checkout.Metadata;
+import pay.tessaly.money.checkout.RefundNote;
+
+/** Reads what a client writes on an order or a refund. It is kept for ever, so it is bounded. */
+final class Notes {
+    private static final int MAX_TEXT_CHARS = 500;
+
+    private Notes() {}
+
+    static Metadata metadata(Exchange exchange, Fields body) {
+        if (!body.has("metadata")) {
+            return Metadata.NONE;
+        }
+        Map<String, String> pairs = body.textsByName("metadata", Metadata.MAX_PAIRS);
+        int bytes = 0;
+        for (Map.Entry<String, String> pair : pairs.entrySet()) {
+            if (!Ids.isValid(pair.getKey())) {
+                throw body.invalid("metadata", "must have names of 1 to 64 characters of A-Za-z0-9_.-, as ids have");
+            }
+            String value = Valid.text("metadata." + pair.getKey(), pair.getValue(), MAX_TEXT_CHARS);
+            bytes += pair.getKey().length() + value.getBytes(UTF_8).length;
+        }
+        if (bytes > Metadata.MAX_BYTES) {
+            throw body.invalid("metadata", "must have at most " + Metadata.MAX_BYTES + " bytes of names and values");
+        }
+        if (!pairs.isEmpty()) {
+            exchange.requireLevel(FeatureLevel.V0_3);
+        }
+        return new Metadata(pairs);
+    }
+
+    /** During an upgrade a plain refund goes on as before, without its key's name. */
+    static RefundNote ofRefund(Exchange exchange, Fields body) {
+        String reason = body.has("refund_reason")
+                ? Valid.remark("refund_reason", body.text("refund_reason"), MAX_TEXT_CHARS)
+                : "";
+        RefundNote note = new RefundNote(reason, metadata(exchange, body), exchange.keyName());
+        if (note.hasContent()) {
+            exchange.requireLevel(FeatureLevel.V0_3);
+        }
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3) ? note : RefundNote.NONE;
+    }
+}

@@ -1,0 +1,105 @@
+package pay.tessaly.api.payments;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Valid;
+import pay.tessaly.api.Views;
+import pay.tessaly.backoffice.search.Term;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.saga.Saga;
+
+/** The calls that the search index answers. */
+public final class SearchRoutes {
+    public static final List<Route> ALL = List.of(
+            new Route("GET", "/v1/search/checkouts", Route.Access.READ, SearchRoutes::checkouts),
+            new Route("GET", "/v1/checkouts/{id}/refunds", Route.Access.READ, SearchRoutes::refunds));
+
+    private SearchRoutes() {}
+
+    private static void checkouts(Exchange exchange) {
+        String shopper = exchange.target().parameter("shopper");
+        String operation = exchange.target().parameter("gateway_operation");
+        if (shopper != null && operation == null) {
+            byShopper(exchange, Valid.id("shopper", shopper));
+        } else if (shopper == null && operation != null && !operation.isEmpty()) {
+            byOperation(exchange, operation);
+        } else {
+            throw Problem.invalid("shopper", "or gateway_operation must be given, and not both");
+        }
+    }
+
+    /** A shard that was split keeps old copies of the checkouts that it gave away. */
+    private static void byShopper(Exchange exchange, String shopper) {
+        new OrderSearch(
+                        exchange,
+                        shards(exchange),
+                        new Term(Term.Field.SHOPPER, shopper),
+                        (shard, found) -> ownerOf(exchange, found.key()).id() == shard.id())
+                .run(page -> show(exchange, page));
+    }
+
+    /** A late fact's record stays behind in a split, so any shard's hit counts, and the checkout's owner shows it. */
+    private static void byOperation(Exchange exchange, String operation) {
+        new OrderSearch(exchange, shards(exchange), new Term(Term.Field.OPERATION, operation), (_, _) -> true)
+                .run(page -> showCurrent(
+                        exchange,
+                        page.sagas().stream().map(Saga::key).distinct().toList(),
+                        new ArrayList<>(),
+                        page));
+    }
+
+    private static void showCurrent(Exchange exchange, List<String> ids, List<Saga> read, OrderSearch.Page page) {
+        if (read.size() == ids.size()) {
+            show(exchange, new OrderSearch.Page(read, page.next(), page.isComplete()));
+            return;
+        }
+        String id = ids.get(read.size());
+        exchange.read(ownerOf(exchange, id), new Query.Find(id, Query.Until.NOW, 0), answer -> {
+            read.add(Checkout.read(id, answer));
+            showCurrent(exchange, ids, read, page);
+        });
+    }
+
+    private static void show(Exchange exchange, OrderSearch.Page page) {
+        exchange.json(200, json -> {
+            Json.objects(json, "checkouts", page.sagas(), each -> Views.checkoutWithoutToken((Checkout) each, json));
+            page.writePaging(json.writeBooleanProperty("complete", page.isComplete()));
+        });
+    }
+
+    /** Unlike a search, this list never leaves out a refund that a client has been told of. */
+    private static void refunds(Exchange exchange) {
+        String id = exchange.id(3, "id");
+        exchange.requireLevel(FeatureLevel.V0_3);
+        exchange.read(ownerOf(exchange, id), new Query.Find(id, Query.Until.NOW, 0), _ -> {
+            Shard owner = ownerOf(exchange, id);
+            new OrderSearch(exchange, List.of(owner), new Term(Term.Field.REFUNDS_OF, id), (_, _) -> true).run(page -> {
+                if (!page.isComplete()) {
+                    throw Problem.unavailable("the search index of this checkout's shard is catching up");
+                }
+                exchange.json(200, json -> {
+                    Json.objects(json, "refunds", page.sagas(), each -> Views.refund((Refund) each, json));
+                    page.writePaging(json);
+                });
+            });
+        });
+    }
+
+    private static List<Shard> shards(Exchange exchange) {
+        exchange.requireLevel(FeatureLevel.V0_3);
+        return exchange.placement().shards(ShardKinds.CHECKOUT);
+    }
+
+    private static Shard ownerOf(Exchange exchange, String checkout) {
+        return exchange.placement().owner(ShardKinds.CHECKOUT, checkout);
+    }
+}

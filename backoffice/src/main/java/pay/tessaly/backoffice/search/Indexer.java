@@ -1,0 +1,146 @@
+package pay.tessaly.backoffice.search;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.money.checkout.Refund;
+
+/**
+ * A leader's work on the search index, in steps of about a millisecond. It reads the history behind the commits, gathers
+ * each stretch's {@link Postings}, and proposes a full stretch's as a run. A new leader starts again from the last run.
+ */
+final class Indexer {
+    static final int STEP_BYTES = 128 << 10;
+
+    /** Bounds a table's record, whatever the orders look like. Ordinary ones fill a stretch with a third of this. */
+    private static final int MAX_POSTINGS = 1_000_000;
+
+    /** About 64 KB. */
+    private static final int MAX_PIECE_PAGES = 32;
+
+    /** A step that has sorted this many starts on no further bucket. */
+    private static final int MAX_SORTED_POSTINGS = 4096;
+
+    private final Archive archive;
+    private final StoredRuns stored;
+    private final int stretchBytes;
+    private final Consumer<StoredRuns.Piece> propose;
+
+    /** Oldest first. The last is being filled, and one before it is being stored. Scanning waits while there are three. */
+    private final ArrayDeque<Postings> stretches = new ArrayDeque<>();
+
+    private int postings;
+
+    // How far the oldest stretch has been proposed.
+    private int bucketsSorted;
+    private long[] bucket = {};
+    private int sentOfBucket;
+
+    Indexer(Archive archive, StoredRuns stored, int stretchBytes, Consumer<StoredRuns.Piece> propose) {
+        this.archive = archive;
+        this.stored = stored;
+        this.stretchBytes = Math.min(stretchBytes, Postings.MAX_STRETCH_BYTES);
+        this.propose = propose;
+        stretches.add(new Postings(stored.end()));
+    }
+
+    /** What no run has yet, newest first. */
+    Iterable<Postings> unstored() {
+        forgetStored();
+        return stretches.reversed();
+    }
+
+    long behindBytes() {
+        return archive.end() - stretches.getLast().end;
+    }
+
+    /** Returns whether there was anything worth a step. */
+    boolean step() {
+        forgetStored();
+        if (stretches.size() > 1 && (bucketsSorted < Postings.BUCKETS || sentOfBucket < bucket.length)) {
+            sendPiece(stretches.getFirst());
+            return true;
+        }
+        return behindBytes() >= Math.min(STEP_BYTES, stretchBytes) && scan();
+    }
+
+    private void forgetStored() {
+        if (stretches.getFirst().start < stored.end()) {
+            stretches.remove();
+            if (stretches.isEmpty() || stretches.getFirst().start != stored.end()) {
+                stretches.clear();
+                stretches.add(new Postings(stored.end()));
+                postings = 0;
+            }
+            bucketsSorted = 0;
+            sentOfBucket = bucket.length;
+        }
+    }
+
+    /** Returns whether it got further. */
+    boolean scan() {
+        forgetStored();
+        if (stretches.size() > 2 || behindBytes() == 0) {
+            return false;
+        }
+        Postings filling = stretches.getLast();
+        long until = filling.end + STEP_BYTES;
+        boolean wasAtRecord = archive.scan(filling.end, item -> {
+            if (item.position() - filling.start >= stretchBytes || postings >= MAX_POSTINGS) {
+                stretches.add(new Postings(item.position()));
+                filling.end = item.position();
+                postings = 0;
+                return false;
+            }
+            index(item, filling);
+            filling.end = item.next();
+            return filling.end < until;
+        });
+        Invariant.check(wasAtRecord, "a stretch ends at a record");
+        if (filling.end == 0) {
+            // Position 0 stands for the first record, and there is none yet.
+            filling.end = archive.end();
+        }
+        return true;
+    }
+
+    private void index(Archive.Item item, Postings filling) {
+        Encodable subject = Term.subjectOf(item);
+        if (subject != null) {
+            Term.forEachOf(subject, (field, text) -> {
+                filling.add(Term.hash(field, text), item.position());
+                postings++;
+            });
+        }
+        if (subject instanceof Refund refund) {
+            filling.latestRefundMs = Math.max(filling.latestRefundMs, refund.createdAtMs());
+        }
+    }
+
+    private void sendPiece(Postings full) {
+        boolean isFirst = bucketsSorted == 0;
+        List<byte[]> pages = new ArrayList<>();
+        Encoder page = new Encoder();
+        for (int sorted = 0; pages.size() < MAX_PIECE_PAGES; ) {
+            if (sentOfBucket < bucket.length) {
+                int to = Math.min(bucket.length, sentOfBucket + Run.PAGE_POSTINGS);
+                Run.writeRising(bucket, sentOfBucket, to, page.clear());
+                pages.add(page.toBytes());
+                sentOfBucket = to;
+            } else if (bucketsSorted < Postings.BUCKETS && sorted < MAX_SORTED_POSTINGS) {
+                bucket = full.sorted(bucketsSorted++);
+                sorted += bucket.length;
+                sentOfBucket = 0;
+            } else {
+                break;
+            }
+        }
+        boolean isLast = bucketsSorted == Postings.BUCKETS && sentOfBucket == bucket.length;
+        propose.accept(new StoredRuns.Piece(full.start, isFirst, pages, isLast ? full.end : 0, full.latestRefundMs));
+    }
+}

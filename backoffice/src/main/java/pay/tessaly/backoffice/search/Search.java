@@ -1,0 +1,152 @@
+package pay.tessaly.backoffice.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Saga;
+
+/**
+ * Answers one query from the sagas in memory, the stretches that have no run yet, and the runs. The index only suggests
+ * records: each is read and checked for the term, so a collision of hashes never shows another shopper's order.
+ */
+final class Search {
+    /** Of records, and of runs, so that a search holds its reactor for a few milliseconds when they are cached. */
+    private static final int MAX_READS = 256;
+
+    /** Unpacking more would hold the reactor for longer than that. */
+    private static final int MAX_OPEN_CHECKOUTS = 5000;
+
+    private static final int CATCH_UP_STEPS = 8;
+
+    /** Far more than a later leader's clock can be behind an earlier one's. */
+    private static final long CLOCK_SKEW_MS = 24 * 3_600_000L;
+
+    private static final long IN_MEMORY = 1L << 62;
+    private static final int TIE_BITS = 19;
+
+    private final Archive archive;
+    private final Orchestrator shard;
+    private final SearchQuery query;
+    private final Term term;
+    private final List<Hits.Hit> hits = new ArrayList<>();
+    private int reads;
+
+    /** All from here up has been looked at. */
+    private long next;
+
+    Search(Archive archive, Orchestrator shard, SearchQuery query) {
+        this.archive = archive;
+        this.shard = shard;
+        this.query = query;
+        term = query.term();
+        next = query.before();
+    }
+
+    Hits run(Indexer indexer, StoredRuns stored) {
+        for (int step = 0; step < CATCH_UP_STEPS && indexer.behindBytes() > 0; step++) {
+            indexer.scan();
+        }
+        boolean skipsOpen = term.field() != Term.Field.REFUNDS_OF && shard.openCheckoutCount() > MAX_OPEN_CHECKOUTS;
+        boolean isOver = (skipsOpen || visitMemory()) && visitUnstored(indexer) && visitRuns(stored);
+        return new Hits(hits, isOver ? Hits.END : next, !skipsOpen && indexer.behindBytes() == 0);
+    }
+
+    /** Each {@code visit} returns false when the answer is full. */
+    private boolean visitMemory() {
+        if (next < IN_MEMORY) {
+            return true;
+        }
+        List<Hits.Hit> open = new ArrayList<>();
+        if (term.field() == Term.Field.REFUNDS_OF) {
+            shard.openRefunds().forEach(refund -> offerOpen(refund, open));
+        } else {
+            shard.forEachOpenSaga(saga -> offerOpen(saga, open));
+        }
+        open.sort(Comparator.comparingLong(Hits.Hit::place).reversed());
+        for (Hits.Hit hit : open) {
+            if (hits.size() >= query.limit()) {
+                return false;
+            }
+            add(hit.place(), hit.saga());
+            next = hit.place();
+        }
+        return true;
+    }
+
+    private void offerOpen(Saga saga, List<Hits.Hit> open) {
+        if (term.isIn(saga)) {
+            long tie = HashRange.hash(saga.key()) >>> (Long.SIZE - TIE_BITS);
+            long place = IN_MEMORY | (new Hits.Hit(0, saga).createdAtMs() << TIE_BITS) | tie;
+            if (place < next) {
+                open.add(new Hits.Hit(place, saga));
+            }
+        }
+    }
+
+    private boolean visitUnstored(Indexer indexer) {
+        for (Postings stretch : indexer.unstored()) {
+            if (!stretch.visit(term.hash(), next, this::visitRecord)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean visitRuns(StoredRuns stored) {
+        long refundsFromMs = term.field() == Term.Field.REFUNDS_OF && shard.find(term.text()) instanceof Checkout owner
+                ? Math.max(1, owner.createdAtMs() - CLOCK_SKEW_MS)
+                : 0;
+        for (Run run : stored.runs().reversed()) {
+            if (run.start() < next && run.latestRefundMs() >= refundsFromMs) {
+                if (++reads > MAX_READS || !run.visit(archive, term.hash(), next, this::visitRecord)) {
+                    return false;
+                }
+                next = run.start();
+            }
+        }
+        return true;
+    }
+
+    private boolean visitRecord(long position) {
+        if (position >= next) {
+            return true;
+        }
+        if (hits.size() >= query.limit() || ++reads > 2 * MAX_READS) {
+            return false;
+        }
+        next = position;
+        Archive.Item item = archive.read(position);
+        Encodable subject = requireNonNull(Term.subjectOf(item));
+        if (term.isIn(subject) && isLatest(item)) {
+            add(position, subject);
+        }
+        return true;
+    }
+
+    /** A checkout has a record for each time that it was parked or restated, and may be in memory again. */
+    private boolean isLatest(Archive.Item item) {
+        return !shard.isInMemory(item.key())
+                && requireNonNull(archive.find(item.key())).position() == item.position();
+    }
+
+    private void add(long place, Encodable subject) {
+        String key = switch (subject) {
+            case LateFact fact -> fact.booked().checkout();
+            case Refund refund when term.field() == Term.Field.OPERATION -> Saga.ownerOf(refund.key());
+            default -> ((Saga) subject).key();
+        };
+        Saga saga = shard.find(key);
+        if (saga != null) {
+            hits.add(new Hits.Hit(place, saga));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package pay.tessaly.backoffice.search;
+
+import java.util.function.Consumer;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.extension.ReadBarrier;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
+
+/** A checkout shard's search index on one replica. Below V0_3 it has no state and does nothing. */
+public final class SearchExtension implements StateMachineExtension {
+    /** Only checkout shards have it. */
+    private static final int TAG = FIRST_TAG + 2;
+
+    /** Between two steps, so that catching up takes about a fifth of a reactor. */
+    private static final long STEP_PAUSE_MS = 5;
+
+    private final Archive archive;
+    private final Orchestrator shard;
+    private final int stretchBytes;
+    private final StoredRuns stored;
+
+    /** @param stretchBytes how much history a run covers */
+    public SearchExtension(Archive archive, Orchestrator shard, int stretchBytes) {
+        this.archive = archive;
+        this.shard = shard;
+        this.stretchBytes = stretchBytes;
+        stored = new StoredRuns(archive);
+    }
+
+    public static Encodable addressed(Encodable message) {
+        return StateMachineExtension.addressed(TAG, message);
+    }
+
+    private boolean isEnabled() {
+        return shard.level().atLeast(FeatureLevel.V0_3);
+    }
+
+    @Override
+    public void check(Decoder command) {
+        throw new MalformedException("only a shard's own leader adds to its search index");
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs) {
+        stored.add(StoredRuns.Piece.read(command));
+        return Verdict.OK;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        if (isEnabled()) {
+            stored.write(out);
+        }
+    }
+
+    @Override
+    public void load(Decoder image) {
+        if (isEnabled()) {
+            stored.load(image);
+        }
+    }
+
+    @Override
+    public Duty lead(Leader leader) {
+        return new Indexing(leader);
+    }
+
+    private final class Indexing implements Duty {
+        private final Leader leader;
+        private final Indexer indexer;
+        private boolean isStepDue;
+        private boolean ended;
+
+        Indexing(Leader leader) {
+            this.leader = leader;
+            indexer = new Indexer(archive, stored, stretchBytes, piece -> leader.propose(addressed(piece)));
+        }
+
+        /** While commits are slow it takes one step a tick. */
+        @Override
+        public void tick() {
+            if (isStepDue || ended || !isEnabled() || leader.isDiskNearlyFull()) {
+                return;
+            }
+            if (indexer.step() && leader.backlogMs() < YIELD_AT_BACKLOG_MS) {
+                isStepDue = true;
+                leader.later(STEP_PAUSE_MS, () -> {
+                    isStepDue = false;
+                    tick();
+                });
+            }
+        }
+
+        @Override
+        public Reply answer(Decoder query) {
+            return answer(SearchQuery.read(query));
+        }
+
+        private Reply answer(SearchQuery query) {
+            return Reply.of(new Search(archive, shard, query).run(indexer, stored));
+        }
+
+        /** A result shows a status, which mustn't be older than one that a client has seen. */
+        @Override
+        public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
+            SearchQuery asked = SearchQuery.read(query);
+            barrier.await(
+                    reply,
+                    caughtUp -> reply.accept(
+                            caughtUp && isEnabled()
+                                    ? Answer.ok(answer(asked)::writeReply)
+                                    : Answer.unavailable("a shard has just changed its leader, or is being upgraded")));
+        }
+
+        @Override
+        public void end() {
+            ended = true;
+        }
+    }
+}

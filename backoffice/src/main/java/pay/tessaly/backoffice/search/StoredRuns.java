@@ -1,0 +1,98 @@
+package pay.tessaly.backoffice.search;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * The replicated part of a shard's search index. Only the leader builds a {@link Run}, and it commits it piece by piece.
+ * The pages are records like any other, so checksums, repair, rebuilds and backups need know nothing of them.
+ */
+final class StoredRuns implements Encodable {
+    /**
+     * Some of the next run's pages.
+     *
+     * @param isFirst drops the pages of a leader that lost its term halfway, or the run would be out of order
+     * @param end where the stretch ends, in the run's last piece. It is 0 in the others
+     */
+    record Piece(long start, boolean isFirst, List<byte[]> pages, long end, long latestRefundMs) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.number(start).flag(isFirst).list(pages, (page, to) -> to.bytes(page));
+            out.number(end).number(latestRefundMs);
+        }
+
+        static Piece read(Decoder in) {
+            return new Piece(in.number(), in.flag(), in.list(Decoder::bytes), in.number(), in.number());
+        }
+    }
+
+    private final Archive archive;
+    private final List<Run> runs = new ArrayList<>();
+
+    /** The table of the run that is arriving. */
+    private LongArrayList firsts = new LongArrayList();
+
+    private LongArrayList pages = new LongArrayList();
+    private long end;
+
+    StoredRuns(Archive archive) {
+        this.archive = archive;
+    }
+
+    /** Oldest first. */
+    List<Run> runs() {
+        return runs;
+    }
+
+    /** The runs cover all history before this. */
+    long end() {
+        return end;
+    }
+
+    void add(Piece piece) {
+        if (piece.start != end) {
+            // Its leader began while the last piece of this stretch was on its way.
+            return;
+        }
+        if (piece.isFirst) {
+            firsts.clear();
+            pages.clear();
+        }
+        for (byte[] page : piece.pages) {
+            Decoder postings = new Decoder(page);
+            postings.count();
+            firsts.add(postings.number());
+            pages.add(archive.append(Stored.SEARCH_PAGE, Archive.NO_KEY, out -> out.raw(page, 0, page.length)));
+        }
+        if (piece.end != 0) {
+            long table = archive.append(Stored.SEARCH_RUN, Archive.NO_KEY, this::writeTable);
+            runs.add(new Run(end, piece.latestRefundMs, table));
+            end = piece.end;
+            firsts.clear();
+            pages.clear();
+        }
+    }
+
+    private void writeTable(Encoder out) {
+        Run.writeRising(firsts, out);
+        Run.writeRising(pages, out);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        writeTable(out.number(end).list(runs, Run::write));
+    }
+
+    void load(Decoder in) {
+        end = in.number();
+        runs.addAll(in.list(Run::read));
+        firsts = Run.readRising(in);
+        pages = Run.readRising(in);
+    }
+}

@@ -1,0 +1,93 @@
+package pay.tessaly.backoffice.search;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
+
+/** What can be searched for, and which records have it. */
+public record Term(Field field, String text) implements Encodable {
+    /** The order is part of the stored hashes. */
+    public enum Field {
+        SHOPPER,
+        /** The gateway's id of a checkout's operation, of one of its refunds, or of a late fact about either. */
+        OPERATION,
+        /** A checkout's id, which finds its refunds. */
+        REFUNDS_OF;
+
+        static final List<Field> ALL = List.of(values());
+    }
+
+    long hash() {
+        return hash(field, text);
+    }
+
+    static long hash(Field field, String text) {
+        return HashRange.hash(text) * (2L * field.ordinal() + 1);
+    }
+
+    /** The checkout, refund or late fact in a record, or null. It uses the record's value up. */
+    static @Nullable Encodable subjectOf(Archive.Item item) {
+        return switch (item.kind()) {
+            case Stored.CHECKOUT, Stored.PARKED, Stored.RESTATED -> Checkout.read(item.key(), item.value());
+            case Stored.REFUND -> Refund.read(item.key(), item.value());
+            case Stored.LATE_FACT -> LateFact.read(item.value());
+            default -> null;
+        };
+    }
+
+    static void forEachOf(Encodable subject, BiConsumer<Field, String> action) {
+        switch (subject) {
+            case Checkout checkout -> {
+                action.accept(Field.SHOPPER, checkout.order().shopper());
+                CheckoutSteps steps = checkout.steps();
+                offer(steps.authorization(), action);
+                offer(steps.voiding(), action);
+                for (int leg = 0; leg < checkout.order().legCount(); leg++) {
+                    offer(steps.capture(leg), action);
+                    offer(steps.reversal(leg), action);
+                }
+            }
+            case Refund refund -> {
+                action.accept(Field.REFUNDS_OF, Saga.ownerOf(refund.key()));
+                offer(refund.step(), action);
+            }
+            case LateFact fact
+            when !fact.booked().checkout().isEmpty() ->
+                action.accept(Field.OPERATION, fact.booked().movement().id());
+            default -> {}
+        }
+    }
+
+    private static void offer(Step step, BiConsumer<Field, String> action) {
+        if (!step.operation().isEmpty()) {
+            action.accept(Field.OPERATION, step.operation());
+        }
+    }
+
+    boolean isIn(Encodable subject) {
+        boolean[] found = {false};
+        forEachOf(subject, (its, value) -> found[0] |= its == field && value.equals(text));
+        return found[0];
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.choice(field).text(text);
+    }
+
+    static Term read(Decoder in) {
+        return new Term(in.choice(Field.ALL), in.text());
+    }
+}
