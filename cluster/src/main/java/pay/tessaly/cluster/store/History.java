@@ -23,21 +23,26 @@ final class History implements Archive {
 
     private final HistoryFile stored;
     private final Jobs jobs;
+    private final HistoryTail tail;
     private final Encoder record = new Encoder();
 
     /** Oldest first. The last is the one being filled. */
     private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
 
-    /** Keys that the index doesn't have yet: those since the last checkpoint, and those that it is adding now. */
+    /**
+     * The keys since the last checkpoint, and those of the stretch before. The index may not have the latter yet, and
+     * they are still asked for often.
+     */
     private RecentKeys recent = new RecentKeys(this::read);
 
-    private RecentKeys beingIndexed = new RecentKeys(this::read);
+    private RecentKeys earlier = new RecentKeys(this::read);
 
     private long recentFrom;
 
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
         this.jobs = jobs;
+        tail = new HistoryTail(end);
         recentFrom = end;
         unwritten.add(new Block(end, new Encoder()));
     }
@@ -60,7 +65,7 @@ final class History implements Archive {
     public @Nullable Item find(String key) {
         Item item = recent.find(key);
         if (item == null) {
-            item = beingIndexed.find(key);
+            item = earlier.find(key);
         }
         long position = item == null ? stored.index().find(key) : Disk.Index.MISSING;
         if (position != Disk.Index.MISSING) {
@@ -127,7 +132,9 @@ final class History implements Archive {
     private Decoder bytesAt(long position, int maxBytes) {
         long writtenEnd = writtenEnd();
         if (position < writtenEnd) {
-            return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
+            int length = (int) Math.min(maxBytes, writtenEnd - position);
+            byte[] kept = tail.read(position, length);
+            return new Decoder(kept != null ? kept : stored.read(position, length));
         }
         for (Block block : unwritten) {
             if (position < block.start + block.bytes.size()) {
@@ -152,22 +159,29 @@ final class History implements Archive {
         Block block = unwritten.getLast();
         if (block.bytes.size() > 0) {
             unwritten.add(new Block(end(), new Encoder(Math.min(BLOCK_BYTES, 2 * block.bytes.size()))));
-            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
+            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), this::onWritten);
         }
+    }
+
+    private void onWritten() {
+        Encoder written = unwritten.remove().bytes;
+        tail.add(written.array(), written.size());
+    }
+
+    /** To be called every few seconds. */
+    void resizeTail() {
+        tail.resize();
     }
 
     /** Returns the job that indexes all records so far. It may run once a checkpoint covers them. */
     Runnable startIndexing() {
         long from = recentFrom;
         long end = end();
-        KeyPositions keys = recent.added();
-        beingIndexed = recent;
+        earlier = recent;
         recent = recent.successor();
+        KeyPositions keys = earlier.takeAdded();
         recentFrom = end;
         return () -> stored.index(from, keys, end);
     }
 
-    void finishIndexing() {
-        beingIndexed = new RecentKeys(this::read);
-    }
 }

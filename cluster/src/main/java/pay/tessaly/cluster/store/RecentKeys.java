@@ -8,14 +8,14 @@ import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.host.KeyPositions;
 
 /**
- * Where the keys are that the index doesn't have yet. They are found by their hashes, which gives the garbage collector
+ * Where the keys of one stretch of a history are. They are found by their hashes, which gives the garbage collector
  * nothing to trace. A hit is checked against the record, and a key whose hash is taken uses the next.
  */
 final class RecentKeys {
     private final Long2LongOpenHashMap positions;
     private final LongFunction<Archive.Item> records;
 
-    private final KeyPositions added;
+    private KeyPositions added;
 
     RecentKeys(LongFunction<Archive.Item> records) {
         this(0, new KeyPositions(), records);
@@ -52,7 +52,9 @@ final class RecentKeys {
         return null;
     }
 
-    KeyPositions added() {
-        return added;
+    KeyPositions takeAdded() {
+        KeyPositions taken = added;
+        added = new KeyPositions();
+        return taken;
     }
 }

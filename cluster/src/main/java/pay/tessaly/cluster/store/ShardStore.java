@@ -173,7 +173,7 @@ public final class ShardStore {
             // First, since a machine that lags appends what it owes before it gives its image.
             Snapshot snapshot = snapshot(machine);
             current.flush();
-            save(snapshot, current.startIndexing(), current::finishIndexing);
+            save(snapshot, current.startIndexing(), () -> {});
         }
     }
 
@@ -216,8 +216,10 @@ public final class ShardStore {
         segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
     }
 
+    /** To be called every few seconds. */
     public void scrub() {
-        scrubber.step(requireNonNull(history).writtenEnd(), () -> wantsCheckpoint = true);
+        requireNonNull(history).resizeTail();
+        scrubber.step(history.writtenEnd(), () -> wantsCheckpoint = true);
     }
 
     /**

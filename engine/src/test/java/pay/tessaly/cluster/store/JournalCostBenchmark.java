@@ -57,7 +57,6 @@ final class JournalCostBenchmark {
             long posted = threadNs();
             history.flush();
             history.startIndexing().run();
-            history.finishIndexing();
             if (round >= WARM_UP_ROUNDS) {
                 postNs += posted - start;
                 indexNs += threadNs() - posted;
