@@ -32,6 +32,10 @@ public final class AccountTable implements Encodable {
 
     private final IntArrayList nameEnds = IntArrayList.of(0);
 
+    /** Only keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
+
     AccountTable() {
         rows.defaultReturnValue(ABSENT);
     }
@@ -53,6 +57,30 @@ public final class AccountTable implements Encodable {
     SellerAccounts find(String seller, String currency) {
         int row = rowOf(seller, currency);
         return row == ABSENT ? null : view(row, seller, currency);
+    }
+
+    /**
+     * Brings the entries' rows into the processor's cache, and changes nothing. One look-up is four misses in a row. Here
+     * each stage runs for all the entries, so their misses overlap.
+     */
+    void prefetch(List<Entry> entries) {
+        long[] found = new long[entries.size()];
+        for (int i = 0; i < found.length; i++) {
+            found[i] = firstHash(entries.get(i).seller(), entries.get(i).currency());
+        }
+        for (int i = 0; i < found.length; i++) {
+            found[i] = rows.get(found[i]);
+        }
+        long sum = 0;
+        for (long each : found) {
+            int row = (int) each;
+            if (row != ABSENT) {
+                long[] page = pages.get(row / ROWS_PER_PAGE);
+                int start = row % ROWS_PER_PAGE * wordsPerRow(page);
+                sum += names.array()[nameEnds.getInt(row)] + page[start] + page[start + wordsPerRow(page) - 1];
+            }
+        }
+        prefetched = sum;
     }
 
     /** Adds a row for accounts that have none. */

@@ -43,6 +43,11 @@ public final class Balances implements Encodable {
         return accounts != null ? accounts : archived.find(seller, currency);
     }
 
+    /** Makes posting these entries faster. */
+    public void prefetch(List<Entry> entries) {
+        inMemory.prefetch(entries);
+    }
+
     /** The accounts to post this entry to. */
     SellerAccounts accountsFor(Entry entry) {
         return inMemory.withRoomFor(entry, findOrOpen(entry.seller(), entry.currency()));
