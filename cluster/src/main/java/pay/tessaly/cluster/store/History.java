@@ -23,7 +23,6 @@ final class History implements Archive {
 
     private final HistoryFile stored;
     private final Jobs jobs;
-    private final HistoryTail tail;
     private final Encoder record = new Encoder();
 
     /** Oldest first. The last is the one being filled. */
@@ -42,7 +41,6 @@ final class History implements Archive {
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
         this.jobs = jobs;
-        tail = new HistoryTail(end);
         recentFrom = end;
         unwritten.add(new Block(end, new Encoder()));
     }
@@ -132,9 +130,7 @@ final class History implements Archive {
     private Decoder bytesAt(long position, int maxBytes) {
         long writtenEnd = writtenEnd();
         if (position < writtenEnd) {
-            int length = (int) Math.min(maxBytes, writtenEnd - position);
-            byte[] kept = tail.read(position, length);
-            return new Decoder(kept != null ? kept : stored.read(position, length));
+            return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
         }
         for (Block block : unwritten) {
             if (position < block.start + block.bytes.size()) {
@@ -159,18 +155,8 @@ final class History implements Archive {
         Block block = unwritten.getLast();
         if (block.bytes.size() > 0) {
             unwritten.add(new Block(end(), new Encoder(Math.min(BLOCK_BYTES, 2 * block.bytes.size()))));
-            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), this::onWritten);
+            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
         }
-    }
-
-    private void onWritten() {
-        Encoder written = unwritten.remove().bytes;
-        tail.add(written.array(), written.size());
-    }
-
-    /** To be called every few seconds. */
-    void resizeTail() {
-        tail.resize();
     }
 
     /** Returns the job that indexes all records so far. It may run once a checkpoint covers them. */
@@ -183,5 +169,4 @@ final class History implements Archive {
         recentFrom = end;
         return () -> stored.index(from, keys, end);
     }
-
 }

@@ -216,10 +216,8 @@ public final class ShardStore {
         segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
     }
 
-    /** To be called every few seconds. */
     public void scrub() {
-        requireNonNull(history).resizeTail();
-        scrubber.step(history.writtenEnd(), () -> wantsCheckpoint = true);
+        scrubber.step(requireNonNull(history).writtenEnd(), () -> wantsCheckpoint = true);
     }
 
     /**
