@@ -65,6 +65,10 @@ final class AdaptiveRateLimit {
     private double usualShare;
     private long trialAfterMs = FIRST_TRIAL_MS;
     private long sinceSwitchMs;
+
+    /** The low rate that a trial under way has lifted, or 0. */
+    private double beforeTrialPerS;
+
     private long calmMs;
     private long calmAnswers;
     private long calmSent;
@@ -121,17 +125,27 @@ final class AdaptiveRateLimit {
             double share = refusedLonger.count() / Math.max(1, sentLonger.count());
             if (perS < LOW_PER_S && sinceSwitchMs > trialAfterMs && answeredNow > 0 && share <= MAX_STRAY_SHARE) {
                 trialAfterMs = Math.min(LAST_TRIAL_MS, 2 * trialAfterMs);
+                beforeTrialPerS = perS;
                 lift(share);
             }
         } else {
             strayShare = Math.min(strayShare, STRAY_MARGIN * usualShare);
             if (refusedNow > 0 && isOverloaded()) {
-                perS = Math.max(LOW_PER_S, sent.perS() - refused.perS());
-                sinceSwitchMs = 0;
-                reference = null;
-                startSample();
+                impose();
             }
         }
+    }
+
+    /** A trial that has failed goes straight back. While its excess lasted, the other nodes would take that for strays. */
+    private void impose() {
+        boolean failedTrial = beforeTrialPerS > 0 && sinceSwitchMs < FIRST_TRIAL_MS;
+        perS = failedTrial ? beforeTrialPerS : Math.max(LOW_PER_S, sent.perS() - refused.perS());
+        beforeTrialPerS = 0;
+        sinceSwitchMs = 0;
+        // Nor may what was refused without the limit pass for strays when it is next lifted.
+        usualShare = 0;
+        reference = null;
+        startSample();
     }
 
     /** Three standard deviations keep a few unlucky calls from counting. */
@@ -194,7 +208,7 @@ final class AdaptiveRateLimit {
         sinceSwitchMs = 0;
         capacityPerS = perS;
         usualShare = Math.max(usualShare, share);
-        strayShare = Math.min(MAX_STRAY_SHARE, STRAY_MARGIN * usualShare);
+        strayShare = Math.min(MAX_STRAY_SHARE, usualShare);
         sentLonger.set(0);
         refusedLonger.set(0);
     }

@@ -21,6 +21,10 @@ final class CallQueue {
         queues.get(priority.ordinal()).add(new Entry(priority, nowMs + priority.yieldsMs, loop, send));
     }
 
+    void addFirst(Priority priority, Loop loop, Runnable send) {
+        queues.get(priority.ordinal()).addFirst(new Entry(priority, Long.MIN_VALUE, loop, send));
+    }
+
     @Nullable
     Entry next(boolean mayPoll) {
         Entry operation = earliest(Priority.OPERATIONS);

@@ -62,6 +62,14 @@ public final class GatewayCapacity {
         }
     }
 
+    /** The same for a call that has had its turn, and needs one more request to make use of it. */
+    public synchronized void enqueueFirst(Priority priority, Loop loop, Runnable send) {
+        queue.addFirst(priority, loop, send);
+        if (!draining) {
+            drain(loop);
+        }
+    }
+
     private synchronized void drain(Loop timer) {
         advance(timer.nowMs());
         while (callTokens.hasToken()) {

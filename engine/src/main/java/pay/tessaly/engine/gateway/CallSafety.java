@@ -197,6 +197,11 @@ final class CallSafety {
         stopSending(Outcome.Result.DECLINED, outwaitedMs());
     }
 
+    /** A pause ends when a look-up can first be proof. */
+    long shortenForProof(long pauseMs, long nowMs) {
+        return provableAtMs > nowMs && provableAtMs < nowMs + pauseMs ? provableAtMs - nowMs : pauseMs;
+    }
+
     boolean hasStoppedSending() {
         return ending != null;
     }

@@ -6,7 +6,7 @@ import pay.tessaly.money.saga.OperationRef;
 
 /**
  * How long one reactor waits for the gateway's answer, for each kind of call. It follows the answers' times as TCP's
- * retransmission timer does. When answers stop, one call at a time waits longer, to tell a slow gateway from a silent one.
+ * retransmission timer does. When answers stop, only one call in 2 s waits longer, to tell a slow gateway from a silent one.
  * If all did, they would all still be waiting when a silent one came back.
  */
 public final class CallTimeouts {
@@ -15,73 +15,99 @@ public final class CallTimeouts {
     /** A call that is lost as an outage ends may need 35 s more to prove its key dead, and must still end within the minute. */
     private static final long MAX_MS = 20_000;
 
+    /** An authorization or a capture proves that at once, if the gateway still has the key. It may wait as long as a request can run. */
+    private static final long MAX_WITH_QUICK_PROOF_MS = 30_000;
+
     private static final int TIMEOUTS_BEFORE_PROBE = 3;
+
+    /** They overlap, since any one of them may be lost, or slower than the longest wait. */
+    private static final long PROBE_EVERY_MS = 2000;
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Timer {
         double meanMs;
         double deviationMs;
         int timeoutsInARow;
-        long probeStartMs;
-        long probeEndMs = Long.MIN_VALUE;
-
-        long timeoutMs() {
-            return Math.clamp((long) (meanMs + Math.max(meanMs, 4 * deviationMs)), MIN_MS, MAX_MS);
-        }
+        long probingSinceMs = NEVER;
+        long nextProbeMs = Long.MIN_VALUE;
     }
 
     private final List<Timer> timers =
             OperationRef.Kind.ALL.stream().map(_ -> new Timer()).toList();
 
     private final Loop loop;
+    private boolean keysOutlastCalls;
+
+    /** What a probe has found, since other kinds are likely as slow. Any kind's answers bring it down, as a rare kind's wouldn't. */
+    private double probedMs;
 
     public CallTimeouts(Loop loop) {
         this.loop = loop;
     }
 
+    void setKeysOutlastCalls(boolean outlast) {
+        keysOutlastCalls = outlast;
+    }
+
     /** For a request that is about to be made. */
     public long nextMs(OperationRef.Kind kind) {
         Timer timer = timers.get(kind.ordinal());
-        if (timer.timeoutsInARow < TIMEOUTS_BEFORE_PROBE || loop.nowMs() < timer.probeEndMs) {
-            return timer.timeoutMs();
+        if (timer.timeoutsInARow < TIMEOUTS_BEFORE_PROBE || loop.nowMs() < timer.nextProbeMs) {
+            return timeoutMs(kind);
         }
-        long probeMs = Math.min(MAX_MS, timer.timeoutMs() * timer.timeoutsInARow);
-        timer.probeStartMs = loop.nowMs();
-        timer.probeEndMs = loop.nowMs() + probeMs;
-        return probeMs;
+        timer.probingSinceMs = Math.min(timer.probingSinceMs, loop.nowMs());
+        timer.nextProbeMs = loop.nowMs() + PROBE_EVERY_MS;
+        return mostMs(kind);
+    }
+
+    private long timeoutMs(OperationRef.Kind kind) {
+        Timer timer = timers.get(kind.ordinal());
+        double meanMs = Math.max(timer.meanMs, probedMs);
+        return Math.clamp((long) (meanMs + Math.max(meanMs, 4 * timer.deviationMs)), MIN_MS, mostMs(kind));
+    }
+
+    private long mostMs(OperationRef.Kind kind) {
+        boolean reversible = kind == OperationRef.Kind.AUTHORIZATION || kind == OperationRef.Kind.CAPTURE;
+        return reversible && keysOutlastCalls ? MAX_WITH_QUICK_PROOF_MS : MAX_MS;
     }
 
     /** @param first a replay or a read may be quick where the operation is slow, so only a first request can shorten the wait */
-    void answered(OperationRef.Kind kind, long tookMs, boolean first) {
+    void answered(OperationRef.Kind kind, long askedMs, boolean first) {
         Timer timer = timers.get(kind.ordinal());
-        if (tookMs > timer.timeoutMs()) {
-            // Only a probe waits so long, and probes are too few to move an average. Other kinds are likely as slow.
-            timers.forEach(each -> each.meanMs = Math.max(each.meanMs, (double) tookMs));
-        } else if (first || tookMs > timer.meanMs) {
-            timer.deviationMs += (Math.abs(tookMs - timer.meanMs) - timer.deviationMs) / 4;
-            timer.meanMs += (tookMs - timer.meanMs) / 8;
+        long tookMs = loop.nowMs() - askedMs;
+        if (askedMs >= timer.probingSinceMs && tookMs > timeoutMs(kind)) {
+            // Probes are too few to move an average. One that is late among prompt answers was only held up.
+            timer.meanMs = tookMs;
+            probedMs = tookMs;
+        } else {
+            sample(timer, tookMs, first);
+        }
+        if (first) {
+            probedMs = Math.min(probedMs, probedMs + (tookMs - probedMs) / 8);
         }
         if (first || tookMs >= MIN_MS) {
             timer.timeoutsInARow = 0;
+            timer.probingSinceMs = NEVER;
+        }
+    }
+
+    private static void sample(Timer timer, long tookMs, boolean mayShorten) {
+        if (mayShorten || tookMs > timer.meanMs) {
+            timer.deviationMs += (Math.abs(tookMs - timer.meanMs) - timer.deviationMs) / 4;
+            timer.meanMs += (tookMs - timer.meanMs) / 8;
         }
     }
 
     /** A call that we gave up on is still running at the gateway, so it takes at least that long. */
     void outlasted(OperationRef.Kind kind) {
-        answered(kind, timers.get(kind.ordinal()).timeoutMs(), false);
-    }
-
-    /** A probe that is answered at once, as a replay may be, lets the next one go. */
-    void ended(OperationRef.Kind kind, long askedMs) {
-        Timer timer = timers.get(kind.ordinal());
-        if (askedMs == timer.probeStartMs && loop.nowMs() - askedMs < MIN_MS / 2) {
-            timer.probeEndMs = Long.MIN_VALUE;
-        }
+        sample(timers.get(kind.ordinal()), timeoutMs(kind), false);
     }
 
     /** A call that fails at once, as on a refused connection, says nothing of slowness. */
     void unanswered(OperationRef.Kind kind, long tookMs) {
         Timer timer = timers.get(kind.ordinal());
-        if (tookMs > MIN_MS / 2 && timer.timeoutsInARow < MAX_MS / MIN_MS) {
+        if (tookMs > MIN_MS / 2 && timer.timeoutsInARow < TIMEOUTS_BEFORE_PROBE) {
             timer.timeoutsInARow++;
         }
     }

@@ -25,6 +25,9 @@ public final class GatewayScheduler {
     /** The reactors take a lock once in this time, and not once a call. */
     private static final long REPORT_MS = 20;
 
+    /** More than any call's age, with what a new leader adds to that for the clocks. */
+    private static final long LONG_WINDOW_MS = 7_200_000;
+
     private final Loop loop;
     private final Gateway gateway;
     private final GatewayCapacity capacity;
@@ -53,8 +56,13 @@ public final class GatewayScheduler {
         this.timeouts = timeouts;
         this.meters = meters;
         meters.watch(this::measure);
-        safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong());
-        loop.every(1000, () -> safeWindowMs = gateway.profile().replayWindowMs(agreedKeyTtlMs.getAsLong()));
+        setKeyTtl(agreedKeyTtlMs.getAsLong());
+        loop.every(1000, () -> setKeyTtl(agreedKeyTtlMs.getAsLong()));
+    }
+
+    private void setKeyTtl(long keyTtlMs) {
+        safeWindowMs = gateway.profile().replayWindowMs(keyTtlMs);
+        timeouts.setKeysOutlastCalls(safeWindowMs > LONG_WINDOW_MS);
     }
 
     public Meters meters() {
@@ -102,6 +110,16 @@ public final class GatewayScheduler {
         }
     }
 
+    /** A look-up allows a copy for only a few seconds. At the end of a long queue it would run out, again and again. */
+    void enqueueAfterLookUp(InFlightCall inFlightCall) {
+        Priority priority = inFlightCall.priority();
+        if (capacity.mustQueue(priority)) {
+            capacity.enqueueFirst(priority, loop, () -> send(inFlightCall));
+        } else {
+            send(inFlightCall);
+        }
+    }
+
     private void send(InFlightCall inFlightCall) {
         if (inFlightCall.proceed()) {
             counts().sent();
@@ -114,7 +132,6 @@ public final class GatewayScheduler {
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = loop.nowMs() - askedMs;
         meters.called(gatewayResult.result(), tookMs);
-        timeouts.ended(inFlightCall.kind, askedMs);
         if (gatewayResult instanceof GatewayResult.Throttled) {
             counts().refused();
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
@@ -126,7 +143,7 @@ public final class GatewayScheduler {
             }
             move(inFlightCall, State.WAITING);
         } else {
-            timeouts.answered(inFlightCall.kind, tookMs, first);
+            timeouts.answered(inFlightCall.kind, askedMs, first);
             counts().answered(tookMs);
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
                 move(inFlightCall, State.WAITING);

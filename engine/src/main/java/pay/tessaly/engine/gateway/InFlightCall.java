@@ -277,7 +277,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
         } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && !safety().hasStoppedSending()) {
             pendingAnswers = pending == null ? 0 : pendingAnswers;
-            startAfter(0);
+            activity = Activity.QUEUED;
+            dispatcher.scheduler().enqueueAfterLookUp(this);
         } else {
             markUnknown();
             retry(0);
@@ -326,7 +327,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private void retry(long atLeastMs) {
         if (!over) {
             dispatcher.gatherer().release(this);
-            startAfter(atLeastMs + pauseMs(pauses++, dispatcher.loop().random()));
+            long pauseMs = pauseMs(pauses++, dispatcher.loop().random());
+            long nowMs = dispatcher.loop().nowMs();
+            startAfter(atLeastMs + (safety == null ? pauseMs : safety.shortenForProof(pauseMs, nowMs)));
         }
     }
 

@@ -84,6 +84,18 @@ class AdaptiveRateLimitTest {
         }
     }
 
+    /** A limit that is lifted in error lasts, so this is the mean of many starts. */
+    @ParameterizedTest
+    @CsvSource({"3, 100, 0.1", "5, 100, 0.15", "3, 50, 0.2"})
+    void atASmallGatewayNodesSeldomTakeEachOthersExcessForStrays(int count, int capacity, double mostRefused) {
+        double refused = 0;
+        for (int i = 0; i < 30; i++) {
+            start(count);
+            refused += run(3 * capacity, capacity, 0, 200).refusedShare() / 30;
+        }
+        assertThat(refused).isLessThan(mostRefused);
+    }
+
     @ParameterizedTest
     @CsvSource({"100, 0.05", "100, 0.3", "160000, 0.05", "160000, 0.15", "160000, 0.5"})
     void straysKeepNoLimitThoughTheyFollowOverloadOrAnOutage(int demand, double share) {

@@ -37,6 +37,21 @@ public final class Contention {
         captureBurst(60 * capacity, capacity, time.any(List.of(10, 30)));
     }
 
+    /** The gateway's limit comes with the job, so the nodes take far more captures than it can do in a replay's window. */
+    public void suddenLimit() {
+        int perS = 50;
+        int holds = 30 * perS;
+        String hold = Shop.order(0, 1, "\"capture\": \"manual\",");
+        shop.runJob(holds, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=5&until=authorized", hold));
+        front.limit(perS);
+        List<Reply> asked =
+                shop.startJob(holds, 500, i -> new Shop.Call("POST", "/v1/checkouts/h" + i + "/capture", ""));
+        // A capture that was refused may need a look-up too.
+        time.passMs(2500L * holds / perS);
+        Violation.unless(asked.size() == holds, "only %s of %s captures were taken", asked.size(), holds);
+        shop.expectAll(holds, i -> "/v1/checkouts/h" + i, "completed");
+    }
+
     /** A job captures holds as fast as it can, beside checkouts that need a fifth of the gateway. */
     public void captureBurst(int holds, int perS, int timeoutS) {
         String hold = Shop.order(0, 1, "\"capture\": \"manual\", \"timeout_s\": " + timeoutS + ',');

@@ -16,6 +16,7 @@ public final class AdmissionSuites {
         return Stream.of(
                 listed("capture-burst", Contention::captureBurst, 2),
                 listed("capture-flood", story -> story.captureBurst(120_000, 100, 900), 0),
+                listed("sudden-limit", Contention::suddenLimit, 1),
                 listed("payout-run", Contention::payoutRun, 2),
                 listed("slow-gateway", Contention::slowGateway, 2),
                 listed("stray-refusals", Contention::strayRefusals, 3),
