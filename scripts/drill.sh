@@ -5,6 +5,7 @@ usage="usage: [SETTING=VALUE...] drill.sh DRILL RATE
 Drills:
   steady        NODES nodes hold the rate
   reshape       3 nodes grow to 6, and are drained to 3 again
+  grow          3 nodes grow to NODES, and their checkout shards split. With OLD_TPAY they start on that build, and upgrade first
   restart       each of 3 nodes gets SIGTERM and is started again, as soon as the last one is ready
   failover      one of 3 nodes is cut off, then frozen, then killed
   no-ledger     3 ledger nodes are dead for a minute, beside 3 orchestrators
@@ -15,7 +16,7 @@ Drills:
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
-  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, KEEP (a folder for logs)"
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
@@ -54,6 +55,30 @@ drill_reshape() {
   note "shrunk"
   require_load
 }
+
+drill_grow() {
+  node_tpay=${OLD_TPAY:-}
+  found_cluster 3
+  node_tpay=
+  start_sale $((WARM_S + 4 * HOLD_S)) 0 1 2 3
+  at "$WARM_S"
+  for node in ${OLD_TPAY:+1 2 3}; do
+    stop_nodes TERM "$node"
+    start_node "$node"
+    await "n$node is ready" is_ready "$node"
+    note "n$node upgraded"
+  done
+  note "$(checkout_shards) checkout shards; $((NODES - 3)) nodes start"
+  start_nodes "${all[@]:3}"
+  patience_s=$((4 * HOLD_S))
+  await "the cluster has grown" is_settled "$NODES"
+  sleep 2
+  await "the cluster has grown" is_settled "$NODES"
+  note "grown, to $(checkout_shards)"
+  require_load
+}
+
+checkout_shards() { cluster_json | jq '[.shards[] | select(.kind == "orchestrator")] | length'; }
 
 drill_restart() {
   found_cluster 3

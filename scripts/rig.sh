@@ -33,7 +33,7 @@ start_node() {
   local node=$1 cpu
   cpu=$((FIRST_CPU + (node - 1) * CORES % NODE_CPUS))
   # shellcheck disable=SC2086
-  TPAY_JAVA_OPTS=${NODE_JAVA_OPTS:-} taskset -c "$cpu-$((cpu + CORES - 1))" env "${node_env[@]}" "$tpay" node --name "n$node" \
+  TPAY_JAVA_OPTS=${NODE_JAVA_OPTS:-} taskset -c "$cpu-$((cpu + CORES - 1))" env "${node_env[@]}" "${node_tpay:-$tpay}" node --name "n$node" \
     --data "$folder/n$node" --gateway "$gateway" --http "127.0.0.1:$((PORT + node))" \
     --listen "127.0.0.1:$(listen_port "$node")" --advertise "127.0.0.1:$(advertised_port "$node")" \
     --join "127.0.0.1:$(advertised_port 1),127.0.0.1:$(advertised_port 2)" ${node_flags[$node]:-} \
@@ -65,10 +65,10 @@ found_cluster() {
 
 is_ready() { curl -sf -m 2 -o /dev/null "$(url "$1")/readyz"; }
 
-# Whether this many nodes have replicas, all are current, and no replica or leader is on its way elsewhere.
+# Whether this many nodes have replicas, all are current, none is splitting, and no replica or leader is on its way elsewhere.
 is_settled() {
   cluster_json | jq -en --argjson nodes "$1" 'input.shards | ([.[].replicas[]] | unique | length) == $nodes
-    and all(.move == null and .leader == .preferred_leader and all(.replica_states[]; . == "current"))' >/dev/null 2>&1
+    and all(.move == null and .splitting_from == null and .leader == .preferred_leader and all(.replica_states[]; . == "current"))' >/dev/null 2>&1
 }
 
 # await WHAT COMMAND...

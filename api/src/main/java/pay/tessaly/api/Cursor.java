@@ -10,7 +10,9 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -21,23 +23,38 @@ public record Cursor(int turn, long[] positions) {
     /** Release 0.2 named none. */
     private static final long UNNAMED = 0;
 
-    /** The request's cursor into a feed. One from before a restore is good if its reader saw nothing that was lost. */
+    /** The request's cursor into a feed. One from before a restore is good if its reader saw nothing that was lost.
+     * One from before a split is at the start of the new shards.
+     */
     public static Cursor ofFeed(Exchange exchange, List<Shard> shards) {
-        return parse(
+        Splits splits = exchange.placement().splits();
+        int founded = (int) shards.stream()
+                .filter(shard -> splits.thatMade(shard.id()) == null)
+                .count();
+        boolean grows = shards.getFirst().kind().equals(ShardKinds.CHECKOUT);
+        Cursor cursor = parse(
                 exchange,
-                shards.size(),
-                (cursor, point) -> IntStream.range(0, shards.size())
-                        .allMatch(i -> cursor.positions[i]
-                                <= point.historyEnds()
-                                        .getOrDefault(shards.get(i).id(), 0L)));
+                founded,
+                grows ? Integer.MAX_VALUE : founded,
+                (old, point) -> IntStream.range(0, old.positions.length)
+                        .allMatch(i -> old.positions[i]
+                                <= (i < shards.size()
+                                        ? point.historyEnds()
+                                                .getOrDefault(shards.get(i).id(), 0L)
+                                        : 0)));
+        if (Arrays.stream(cursor.positions).skip(shards.size()).anyMatch(position -> position != 0)) {
+            throw Problem.unavailable("this node has yet to learn of a split");
+        }
+        return new Cursor(cursor.turn % shards.size(), Arrays.copyOf(cursor.positions, shards.size()));
     }
 
     /** The request's cursor to the next page of a list. None outlives a restore. */
     public static Cursor ofPage(Exchange exchange, int positions) {
-        return parse(exchange, positions, (_, _) -> false);
+        return parse(exchange, positions, positions, (_, _) -> false);
     }
 
-    private static Cursor parse(Exchange exchange, int positions, BiPredicate<Cursor, RestorePoint> survives) {
+    private static Cursor parse(
+            Exchange exchange, int positions, int mostPositions, BiPredicate<Cursor, RestorePoint> survives) {
         String text = exchange.target().parameter("after");
         if (text == null || text.isEmpty()) {
             return new Cursor(0, new long[positions]);
@@ -50,7 +67,9 @@ public record Cursor(int turn, long[] positions) {
                         in.list(Decoder::number).stream()
                                 .mapToLong(Long::longValue)
                                 .toArray());
-                if (cursor.positions.length == positions && cursor.turn < positions) {
+                if (cursor.positions.length >= positions
+                        && cursor.positions.length <= mostPositions
+                        && cursor.turn < cursor.positions.length) {
                     cursor.requireSharedHistory(
                             in.remaining() > 0 ? in.number() : UNNAMED, exchange.placement(), survives);
                     return cursor;

@@ -1,5 +1,7 @@
 package pay.tessaly.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +21,15 @@ public final class FeedPager<T> {
     /** After this long a page that has something goes out as it is. */
     private static final long PATIENCE_MS = 2000;
 
-    /** @param more whether the shard's history goes on after {@code next} */
-    public record Run<T>(List<T> items, long next, boolean more) {}
+    /**
+     * @param more whether the shard's history goes on after {@code next}
+     * @param parentsEnd if a split made the shard, how far its parent must be read first, so that each id's items are in order
+     */
+    public record Run<T>(List<T> items, long next, boolean more, long parentsEnd) {
+        public Run(List<T> items, long next, boolean more) {
+            this(items, next, more, 0);
+        }
+    }
 
     public record Page<T>(List<T> items, Cursor next, boolean more) {}
 
@@ -100,6 +109,15 @@ public final class FeedPager<T> {
         });
     }
 
+    /** A feed that has children has every shard from its first on. */
+    private int parentOf(int index) {
+        return requireNonNull(exchange.placement()
+                                .splits()
+                                .thatMade(shards.get(index).id()))
+                        .parent()
+                - shards.getFirst().id();
+    }
+
     private void readWave(List<Integer> wave, int share, Runnable then) {
         exchange.readApart(
                 wave.stream().map(shards::get).toList(),
@@ -108,6 +126,10 @@ public final class FeedPager<T> {
                     for (int each = 0; each < wave.size(); each++) {
                         int index = wave.get(each);
                         Run<T> run = feed.read(shards.get(index), answers.get(each));
+                        if (run.parentsEnd > 0 && positions[parentOf(index)] < run.parentsEnd) {
+                            leftSome = true;
+                            continue;
+                        }
                         found.addAll(run.items);
                         positions[index] = run.next;
                         if (run.more && run.items.size() == share) {

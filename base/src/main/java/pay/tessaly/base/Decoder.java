@@ -60,6 +60,11 @@ public final class Decoder {
         return isNext;
     }
 
+    /** Whether the next number is this one, which is below 128. It takes nothing. */
+    public boolean startsWith(int small) {
+        return offset < end && buffer[offset] == small;
+    }
+
     public boolean flag() {
         return number() != 0;
     }

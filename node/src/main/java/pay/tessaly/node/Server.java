@@ -37,6 +37,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.recovery.Standby;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.CheckoutBooks;
@@ -83,7 +84,7 @@ public final class Server {
         node = new Node(
                 config.node(),
                 host,
-                List.of(),
+                ShardKinds.SPLITTABLE,
                 (reactor, shard, archive) -> StateMachines.create(
                         new ShardContext(reactor, shard, archive, schedulerOf(reactor)),
                         verifying,
@@ -143,6 +144,7 @@ public final class Server {
                         reactor,
                         shard,
                         archive,
+                        books.ownership(),
                         config.seal(),
                         receivers,
                         EventViews::forWebhook,

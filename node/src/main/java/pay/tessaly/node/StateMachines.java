@@ -5,6 +5,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import pay.tessaly.backoffice.payouts.RunDriver;
 import pay.tessaly.backoffice.verify.Verifier;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.extension.ExtendedStateMachine;
 import pay.tessaly.engine.extension.StateMachineExtension;
@@ -15,12 +16,14 @@ import pay.tessaly.engine.leader.ReplicatedSagas;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.split.SplittableShard;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.PayoutBooks;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 
 /** Puts a replica's state machine together. */
@@ -43,10 +46,14 @@ final class StateMachines {
             var sagas = new ReplicatedSagas(ledger, leader -> new LedgerLeader(site, leader, ledger, backOffice));
             return new ExtendedStateMachine(sagas, extensions.apply(new PayoutBooks(ledger)), sagas::carryOutEffects);
         }
-        Orchestrator orchestrator = new Orchestrator(site.archive(), ledgerShards);
+        Split origin =
+                site.reactor().view().placement().splits().thatMade(site.shard().id());
+        Orchestrator orchestrator = new Orchestrator(
+                site.archive(), ledgerShards, origin == null ? new Ownership() : new Ownership(origin.slice()));
         var sagas = new ReplicatedSagas(orchestrator, leader -> new CheckoutLeader(site, leader, orchestrator));
-        return new ExtendedStateMachine(
+        var extended = new ExtendedStateMachine(
                 sagas, extensions.apply(new CheckoutBooks(orchestrator, sagas::effects)), sagas::carryOutEffects);
+        return new SplittableShard(site.reactor(), site.shard(), site.archive(), orchestrator, extended);
     }
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {

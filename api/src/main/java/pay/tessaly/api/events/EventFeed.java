@@ -9,6 +9,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventPage;
 import pay.tessaly.backoffice.events.EventQuery;
+import pay.tessaly.backoffice.events.Kin;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
@@ -22,7 +23,11 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     private static final int MAX_LIMIT = 1000;
     private static final int DEFAULT_LIMIT = 100;
 
-    private EventFeed() {}
+    private final int knownShards;
+
+    private EventFeed(int knownShards) {
+        this.knownShards = knownShards;
+    }
 
     private static void handle(Exchange exchange) {
         int limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
@@ -33,7 +38,12 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                 show(exchange, new FeedPager.Page<>(List.of(), now, false));
             });
         } else {
-            new FeedPager<>(exchange, new EventFeed(), ShardKinds.shards(exchange.placement()), _ -> true, limit)
+            new FeedPager<>(
+                            exchange,
+                            new EventFeed(exchange.placement().workingShards().size()),
+                            ShardKinds.shards(exchange.placement()),
+                            _ -> true,
+                            limit)
                     .read(page -> show(exchange, page));
         }
     }
@@ -53,7 +63,10 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     @Override
     public FeedPager.Run<Event> read(Shard shard, Decoder answer) {
         EventPage page = EventPage.read(answer);
-        return new FeedPager.Run<>(page.events(), page.next(), page.more());
+        Kin kin = Kin.read(answer);
+        // A child that this node has yet to learn of may have events too.
+        return new FeedPager.Run<>(
+                page.events(), page.next(), page.more() || kin.lastChild() >= knownShards, kin.parentsEnd());
     }
 
     @Override

@@ -19,6 +19,8 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
 import tools.jackson.core.JsonGenerator;
@@ -26,7 +28,7 @@ import tools.jackson.core.JsonGenerator;
 /** Founding the cluster, looking at it, and taking nodes out of it. */
 public final class ClusterRoutes {
     private static final int MAX_NODES = 10_000;
-    private static final int MAX_SHARDS = 16_384;
+    static final int MAX_SHARDS = 16_384;
 
     private final Node node;
     private final ClusterInspector inspector;
@@ -45,6 +47,8 @@ public final class ClusterRoutes {
                 new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
                 LeaderZoneRoutes.SET,
                 LeaderZoneRoutes.CLEAR,
+                ShardCountRoutes.SET,
+                ShardCountRoutes.CLEAR,
                 new Route(
                         "POST",
                         "/v1/cluster/nodes/{name}/start-without",
@@ -177,6 +181,8 @@ public final class ClusterRoutes {
                 .writeNumberProperty("version", placement.version());
         showTolerance(placement, json);
         Json.optional(json, "leader_zone", LeaderZone.of(placement));
+        Splits.fixedCount(placement, ShardKinds.CHECKOUT)
+                .ifPresent(count -> json.writeNumberProperty("fixed_checkout_shards", count));
         Json.objects(
                 json,
                 "nodes",
@@ -205,6 +211,10 @@ public final class ClusterRoutes {
                             nodes.stream()
                                     .map(name -> stateAt(status, name, shard))
                                     .toList());
+            Split split = placement.splits().thatMade(shard.id());
+            if (split != null && split.stage() != Split.Stage.OWNING) {
+                json.writeNumberProperty("splitting_from", split.parent());
+            }
             Shard.Move move = shard.move();
             if (move != null) {
                 json.writeObjectPropertyStart("move")

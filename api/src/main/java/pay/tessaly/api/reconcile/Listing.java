@@ -2,6 +2,7 @@ package pay.tessaly.api.reconcile;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -52,6 +53,7 @@ record Listing<T>(
         private final int limit;
         private final Waves waves = new Waves();
         private final List<T> found = new ArrayList<>();
+        private final List<Shard> foundAt = new ArrayList<>();
         private boolean surveyed;
 
         Reading(Exchange exchange, ArrayDeque<Shard> unread, Numbered from, int limit) {
@@ -64,7 +66,7 @@ record Listing<T>(
         void readOn() {
             int room = limit + 1 - found.size();
             if (room <= 0 || unread.isEmpty()) {
-                show(exchange, found, limit);
+                show(exchange, found, found.size() > limit ? placeOf(limit - 1) : "", limit);
             } else if (waves.hasBegun() && !surveyed && unread.size() > Waves.WIDEST) {
                 skipEmptyShards();
             } else {
@@ -75,10 +77,17 @@ record Listing<T>(
                         answers -> {
                             for (int each = 0; each < wave.size() && found.size() <= limit; each++) {
                                 found.addAll(answers.get(each).list(reader));
+                                foundAt.addAll(Collections.nCopies(found.size() - foundAt.size(), wave.get(each)));
                             }
                             readOn();
                         });
             }
+        }
+
+        /** As a rule that is its id, but a break that a split has moved is listed with its new shard. */
+        private String placeOf(int item) {
+            String own = id.apply(found.get(item));
+            return letter + foundAt.get(item).id() + own.substring(own.indexOf('-'));
         }
 
         private void skipEmptyShards() {
@@ -94,11 +103,11 @@ record Listing<T>(
         }
     }
 
-    private void show(Exchange exchange, List<T> found, int limit) {
+    private void show(Exchange exchange, List<T> found, String next, int limit) {
         List<T> page = found.subList(0, Math.min(limit, found.size()));
         exchange.json(200, json -> {
             Json.objects(json, name, page, each -> view.accept(each, json));
-            Json.optional(json, "next", found.size() > limit ? id.apply(page.getLast()) : "");
+            Json.optional(json, "next", next);
         });
     }
 }

@@ -40,6 +40,16 @@ calls:
     operationId: clearLeaderZone
     summary: Spread the leaders over all zones again
     answers: {200: LeaderZone}
+  PUT /v1/cluster/checkout-shards:
+    operationId: setCheckoutShards
+    summary: Split the checkout shards into a fixed number
+    description: It answers at once, and the splits follow. Shards can't be merged.
+    body: ShardCountRequest
+    answers: {200: ShardCount}
+  DELETE /v1/cluster/checkout-shards:
+    operationId: clearCheckoutShards
+    summary: Let the checkout shards split as nodes join
+    answers: {200: ShardCount}
   PUT /v1/cluster/nodes/{name}/drain:
     operationId: drainNode
     summary: Start moving every replica off a node
@@ -221,6 +231,7 @@ schemas:
       replicas: {type: integer}
       directory_replicas: {type: integer}
       survives: {$ref: FaultTolerance}
+      fixed_checkout_shards: {type: integer, description: Absent if they split as nodes join.}
       leader_zone: {type: string}
       nodes: {type: array, items: {$ref: Member}}
       shards: {type: array, items: {$ref: Shard}}
@@ -255,6 +266,7 @@ schemas:
       leader: {$ref: Id}
       preferred_leader: {$ref: Id}
       move: {$ref: Move}
+      splitting_from: {type: integer, description: The shard that it is taking half of the ids from.}
   Move:
     type: object
     required: [from, to, state]
@@ -269,6 +281,15 @@ schemas:
       name: {$ref: Id}
       shards: {type: array, items: {type: integer}, description: Those of the node that had no leader.}
       warning: {type: string}
+  ShardCountRequest:
+    type: object
+    required: [count]
+    properties:
+      count: {type: integer, minimum: 1, maximum: 16384}
+  ShardCount:
+    type: object
+    properties:
+      count: {type: integer, description: Absent if it follows the number of nodes.}
   LeaderZoneRequest:
     type: object
     required: [zone]

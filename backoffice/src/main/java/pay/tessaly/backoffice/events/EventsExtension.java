@@ -23,6 +23,7 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -33,6 +34,7 @@ public final class EventsExtension implements StateMachineExtension {
 
     final Reactor reactor;
     final Archive archive;
+    final Ownership ownership;
     final Seal seal;
     final Receiver.Factory receivers;
     final Function<Event, Event.View> views;
@@ -45,6 +47,7 @@ public final class EventsExtension implements StateMachineExtension {
             Reactor reactor,
             Shard shard,
             Archive archive,
+            Ownership ownership,
             Seal seal,
             Receiver.Factory receivers,
             Function<Event, Event.View> views,
@@ -54,6 +57,7 @@ public final class EventsExtension implements StateMachineExtension {
         this.reactor = reactor;
         this.shard = shard;
         this.archive = archive;
+        this.ownership = ownership;
         this.seal = seal;
         this.receivers = receivers;
     }
@@ -153,12 +157,18 @@ public final class EventsExtension implements StateMachineExtension {
                         webhook.name(),
                         name -> new Delivery(
                                 webhook,
-                                extension.positions.getOrDefault(
-                                        name,
-                                        DeliveryPosition.at(webhook.starts().get(index))),
+                                extension.positions.getOrDefault(name, DeliveryPosition.at(startOf(webhook, index))),
                                 extension,
                                 leader));
             }
+        }
+
+        /** A webhook that is older than the shard gets all of the shard's own events. */
+        private long startOf(Webhook webhook, int index) {
+            long start = index >= 0 && index < webhook.starts().size()
+                    ? webhook.starts().get(index)
+                    : 0;
+            return Math.max(start, extension.ownership.firstOwnPosition());
         }
 
         @Override
@@ -172,15 +182,25 @@ public final class EventsExtension implements StateMachineExtension {
             barrier.await(reply, caughtUp -> reply.accept(Answer.ok(answer(asked, caughtUp)::writeReply)));
         }
 
+        /** What a child has copied is no event of its own. */
+        private Reply page(long position, int limit, boolean caughtUp) {
+            Ownership ownership = extension.ownership;
+            EventPage page = ownership.isFilling()
+                    ? new EventPage(List.of(), position, false)
+                    : EventPage.scan(extension.archive, position == 0 ? ownership.firstOwnPosition() : position, limit);
+            return page == null
+                    ? Verdict.BAD_CURSOR
+                    : Reply.of(out -> {
+                        new EventPage(page.events(), page.next(), page.more() || !caughtUp).write(out);
+                        Kin.of(ownership).write(out);
+                    });
+        }
+
         private Reply answer(EventQuery query, boolean caughtUp) {
             return switch (query) {
-                case EventQuery.From(long position, int limit) -> {
-                    EventPage page = EventPage.scan(extension.archive, position, limit);
-                    yield page == null
-                            ? Verdict.BAD_CURSOR
-                            : Reply.of(new EventPage(page.events(), page.next(), page.more() || !caughtUp));
-                }
-                case EventQuery.End() -> Reply.of(out -> out.number(extension.archive.end()));
+                case EventQuery.From(long position, int limit) -> page(position, limit, caughtUp);
+                case EventQuery.End() ->
+                    Reply.of(out -> out.number(extension.ownership.isFilling() ? 0 : extension.archive.end()));
                 case EventQuery.Deliveries() ->
                     Reply.of(out -> out.list(
                             deliveries.values(),

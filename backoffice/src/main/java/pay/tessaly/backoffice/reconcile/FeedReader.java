@@ -21,6 +21,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
@@ -171,8 +172,7 @@ final class FeedReader {
                 rows -> parse(failed, () -> {
                     String first = rows.hasNext() ? rows.next().movement().id() : "";
                     if (!first.equals(feed)) {
-                        pages.clear();
-                        wantedPages.clear();
+                        forgetPages();
                     }
                     feed = first;
                     identifiedMs = nowMs;
@@ -182,6 +182,11 @@ final class FeedReader {
                     }
                 }),
                 failed);
+    }
+
+    void forgetPages() {
+        pages.clear();
+        wantedPages.clear();
     }
 
     private Page page(long number) {
@@ -223,6 +228,7 @@ final class FeedReader {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
         Encoder scratch = new Encoder();
+        boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
         while (lastSeq < upToSeq && rows.hasNext()) {
@@ -236,10 +242,15 @@ final class FeedReader {
                 net.add(movement.currency(), movement.net());
             }
             OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
-            Shard shard = ref == null
-                    ? placement.owner(ShardKinds.CHECKOUT, movement.id())
-                    : placement.owner(ShardKinds.of(ref), ref.owner());
+            String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref);
+            String id = ref == null ? movement.id() : ref.owner();
+            Shard shard = placement.owner(kind, id);
             WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+            // Only their logs know which of the two has the id by now.
+            Shard child = isSplitting ? placement.nextOwner(kind, id) : shard;
+            if (child.id() != shard.id()) {
+                WaitingRows.pack(row, byShard.computeIfAbsent(child.id(), _ -> new Encoder(4096)), scratch);
+            }
             lastSeq = row.seq();
         }
         return new Chunk(

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.money.saga.Reply;
@@ -87,10 +88,13 @@ final class FeedSource {
     }
 
     private void ask(int target, ReconcileQuery query, Consumer<@Nullable Decoder> then) {
+        Splits splits = reactor.view().placement().splits();
         reactor.router()
                 .read(
                         target,
-                        query,
+                        splits.all().isEmpty()
+                                ? query
+                                : new ReconcileQuery.SortedFor(Math.max(splits.workingCount(), shard + 1), query),
                         0,
                         answer -> then.accept(answer instanceof Answer.Ok ok ? Reply.valueOf(ok.body()) : null));
     }

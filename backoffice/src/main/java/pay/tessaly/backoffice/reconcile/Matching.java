@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.checkout.EndedLeg;
@@ -136,6 +138,7 @@ final class Matching {
                 this::countRow,
                 nowMs,
                 archive.end());
+        changed |= rows.giveUpInherited(cursor.gateway, slice.lastSeq());
         changed |= slice.lastSeq() > cursor.fetchedSeq;
         cursor.fetchedSeq = slice.lastSeq();
         cursor.takenSeq = Math.max(cursor.takenSeq, slice.lastSeq());
@@ -181,7 +184,7 @@ final class Matching {
         int[] left = {RECORDS_PER_TURN};
         long end = archive.end();
         boolean valid = archive.scan(scanned, item -> {
-            Booked.forEachIn(item, booked -> onRecord(booked.movement(), item.position()));
+            Booked.forEachIn(item, booked -> onRecord(booked, item.position()));
             scanned = item.next();
             return --left[0] > 0;
         });
@@ -196,7 +199,11 @@ final class Matching {
         return scanned < archive.end() && recordAtByFingerprint.size() < MAX_WAITING_RECORDS;
     }
 
-    private void onRecord(Movement movement, long position) {
+    private void onRecord(Booked booked, long position) {
+        if (!isOwn(booked)) {
+            return;
+        }
+        Movement movement = booked.movement();
         long fingerprint = movement.fingerprint();
         if (rows.match(fingerprint)) {
             count(movement);
@@ -204,6 +211,10 @@ final class Matching {
             recordAtByFingerprint.put(fingerprint, position);
             changed = true;
         }
+    }
+
+    private boolean isOwn(Booked booked) {
+        return books.ownership().owns(booked.subject());
     }
 
     private void startRound(long nowMs) {
@@ -258,6 +269,10 @@ final class Matching {
             return false;
         }
         OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+        if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
+            // Around a split both shards are sent the row, and the other one judges it.
+            return true;
+        }
         if (movement.type().isLateFact()) {
             return judgeLateFact(straggler, ref);
         }
@@ -377,7 +392,12 @@ final class Matching {
     private void load(Decoder in, long nowMs) {
         scanned = in.number();
         for (int left = in.count(); left > 0; left--) {
-            recordAtByFingerprint.put(in.number(), scanned - in.number());
+            long fingerprint = in.number();
+            long position = scanned - in.number();
+            if (books.ownership().isWhole()
+                    || Booked.allOf(archive.read(position)).stream().allMatch(this::isOwn)) {
+                recordAtByFingerprint.put(fingerprint, position);
+            }
         }
         rows.load(in, nowMs);
         for (FeedCursor cursor : cursors.subList(0, Math.min(in.count(), cursors.size()))) {
@@ -385,5 +405,27 @@ final class Matching {
             cursor.takenSeq = in.number();
             cursor.fetchedSeq = rows.resumeAfter(cursor.gateway, cursor.takenSeq);
         }
+    }
+
+    /** A parent's progress as its child's. Of the records that wait, it keeps those that the child has. */
+    static byte[] translate(Decoder progress, CopiedPositions positions) {
+        if (progress.remaining() == 0) {
+            return new byte[0];
+        }
+        record Waiting(long fingerprint, long position) {}
+        long scanned = progress.number();
+        long ownScanned = positions.firstFrom(scanned);
+        List<Waiting> latestFirst =
+                new ArrayList<>(progress.list(in -> new Waiting(in.number(), scanned - in.number())));
+        latestFirst.sort(Comparator.comparingLong(Waiting::position).reversed());
+        List<Waiting> own = latestFirst.stream()
+                .map(each -> new Waiting(each.fingerprint, positions.of(each.position)))
+                .filter(each -> each.position != CopiedPositions.NOT_COPIED)
+                .toList();
+        Encoder out = new Encoder()
+                .number(ownScanned)
+                .list(own, (each, to) -> to.number(each.fingerprint).number(ownScanned - each.position));
+        progress.copyRest(out);
+        return out.toBytes();
     }
 }

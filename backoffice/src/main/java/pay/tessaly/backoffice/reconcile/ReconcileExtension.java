@@ -7,9 +7,11 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.metrics.Meters;
@@ -59,6 +61,19 @@ public record ReconcileExtension(
     @Override
     public void load(Decoder image) {
         state.load(image);
+    }
+
+    /** The child gets all of the progress, and each side then drops the rows and records that aren't its own. */
+    @Override
+    public void handOver(HashSlice given, Encoder out) {
+        state.breaks().handOver(given, out);
+        out.bytes(state.progress().rest());
+    }
+
+    @Override
+    public void takeOver(Decoder in, CopiedPositions positions) {
+        state.breaks().takeOver(in);
+        state.takeOver(Matching.translate(in.nested(), positions));
     }
 
     @Override

@@ -17,6 +17,9 @@ public sealed interface ReconcileQuery extends Encodable {
     /** For a relay above the shard. Gives whether it has the rows, and then a {@link FeedBatch}. Since V0_3. */
     record RelayedRows(int gateway, int shard, boolean subtree, String feed, long afterSeq) implements ReconcileQuery {}
 
+    /** A query for rows, which must have been sorted with at least this many working shards known. Only after a split. */
+    record SortedFor(int shards, ReconcileQuery rows) implements ReconcileQuery {}
+
     record Status() implements ReconcileQuery {}
 
     /** Gives the positions of the gateways whose feeds the shard reads, each behind its number. */
@@ -44,6 +47,8 @@ public sealed interface ReconcileQuery extends Encodable {
                         .flag(subtree)
                         .text(feed)
                         .number(afterSeq);
+            case SortedFor(int shards, ReconcileQuery rows) ->
+                rows.write(out.number(13).number(shards));
             case Status() -> out.number(1);
             case Positions() -> out.number(10);
             case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
@@ -60,6 +65,7 @@ public sealed interface ReconcileQuery extends Encodable {
         return switch (tag) {
             case 0 -> new Rows(in.count(), in.count(), in.number());
             case 1 -> new Status();
+            case 13 -> readSortedFor(in);
             case 10 -> new Positions();
             case 11 -> new SubtreeRows(in.count(), in.count(), in.number());
             case 12 -> new RelayedRows(in.count(), in.count(), in.flag(), in.text(), in.number());
@@ -68,5 +74,13 @@ public sealed interface ReconcileQuery extends Encodable {
             case 4 -> new ListLateFacts(in.count(), in.count());
             default -> throw MalformedException.unknown("reconciliation query", tag);
         };
+    }
+
+    private static SortedFor readSortedFor(Decoder in) {
+        int shards = in.count();
+        if (in.count() != StateMachineExtension.RECONCILIATION || in.startsWith(13)) {
+            throw new MalformedException("expected a query for rows");
+        }
+        return new SortedFor(shards, read(in));
     }
 }

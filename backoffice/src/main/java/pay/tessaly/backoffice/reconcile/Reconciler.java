@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,18 +11,22 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -45,6 +50,9 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Map<Integer, PositionKeeper> positions = new TreeMap<>();
     private final long startedMs;
     private final Runnable stopMeasuring;
+    /** How many working shards were known when the caches of rows were last emptied. */
+    private int sortedFor;
+
     private long proposedAdvances;
     private long committedAtMs = Matching.NEVER;
     private long proposedUpToMs = Matching.NEVER;
@@ -110,6 +118,9 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     /** A leader that has never reached the feed's end is at least as far behind as it has led. */
     private void measure(Readings readings) {
+        if (ownership().isFilling()) {
+            return;
+        }
         readings.add(Metric.OPEN_BREAKS, state.breaks().openCount());
         readings.add(
                 Metric.RECONCILIATION_LAG,
@@ -118,6 +129,7 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     @Override
     public void tick() {
+        followSplits();
         relays.values().forEach(FeedRelay::tick);
         if (leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
             return;
@@ -139,6 +151,20 @@ final class Reconciler implements StateMachineExtension.Duty {
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
             positions.values().forEach(keeper -> keeper.tick(nowMs));
         }
+    }
+
+    /** Rows that were sorted before a child was known lack its share, which would pass for missing at the gateway. */
+    private void followSplits() {
+        int working = reactor.view().placement().splits().workingCount();
+        if (working > sortedFor) {
+            sortedFor = working;
+            relays.clear();
+            readers.values().forEach(FeedReader::forgetPages);
+        }
+    }
+
+    private Ownership ownership() {
+        return state.books().ownership();
     }
 
     private void fetch(FeedCursor cursor, long askedMs) {
@@ -201,9 +227,56 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     @Override
+    public @Nullable Answer screen(Decoder command) {
+        return switch (ReconcileCommand.read(command)) {
+            case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
+            case ReconcileCommand.BookRow row -> redirect(row.row().id());
+            case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
+            case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
+            case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;
+        };
+    }
+
+    private @Nullable Answer redirect(String id) {
+        return Redirect.ifNeeded(ownership(), extension.shard().id(), id);
+    }
+
+    /** A child has copies of its parent's other breaks too, which no id names. */
+    private @Nullable Answer redirectBreak(int number) {
+        if (ownership().isFilling()) {
+            return new Answer.Moved(extension.shard().id());
+        }
+        Break found = state.breaks().find(number);
+        if (found == null || ownership().owns(found.subject())) {
+            return null;
+        }
+        return ownership().heirOf(found.subject()) == Ownership.NO_SHARD
+                ? Answer.ok(Verdict.NOT_FOUND::writeReply)
+                : redirect(found.subject());
+    }
+
+    @Override
+    public void read(Decoder in, ReadBarrier barrier, Consumer<Answer> reply) {
+        followSplits();
+        ReconcileQuery query = ReconcileQuery.read(in);
+        Answer refusal = switch (query) {
+            case ReconcileQuery.SortedFor asked
+            when asked.shards() > sortedFor -> Answer.unavailable("this node has yet to learn of a split");
+            case ReconcileQuery.FindBreak(int number) -> redirectBreak(number);
+            default -> null;
+        };
+        reply.accept(refusal != null ? refusal : Answer.ok(answer(query)::writeReply));
+    }
+
+    @Override
     public Reply answer(Decoder query) {
+        return answer(ReconcileQuery.read(query));
+    }
+
+    private Reply answer(ReconcileQuery query) {
         Breaks breaks = state.breaks();
-        return switch (ReconcileQuery.read(query)) {
+        return switch (query) {
+            case ReconcileQuery.SortedFor asked -> answer(asked.rows());
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
                 Reply.of(
                         isKnown(gateway)
@@ -234,6 +307,11 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private ShardStatus status() {
+        if (ownership().isFilling() && !ownership().hasCaughtUp()) {
+            // Its parent still answers for everything, and a long copy mustn't hold the whole cluster's status back.
+            var feeds = Collections.nCopies(matching.cursors().size(), new ShardStatus.Feed(Long.MAX_VALUE, ""));
+            return new ShardStatus(state.atGateway(), state.inLedger(), 0, 0, 0, 0, 0, feeds);
+        }
         boolean rests = matching.waiting() == 0
                 && matching.hasScannedAll()
                 && !matching.hasChanged()

@@ -113,6 +113,12 @@ final class WaitingRows {
         }
     }
 
+    /** An inherited row that didn't come again has gone to the other side of a split. Returns whether there was one. */
+    boolean giveUpInherited(int gateway, long upToSeq) {
+        return !inherited.isEmpty()
+                && inherited.removeIf((long place) -> place >> SEQ_BITS == gateway && place <= place(gateway, upToSeq));
+    }
+
     /** Uses up a waiting row with this fingerprint, if there is one. */
     boolean match(long fingerprint) {
         long place = placeByFingerprint.remove(fingerprint);

@@ -97,6 +97,28 @@ public final class ClusterCommand extends RemoteCommand {
         return 0;
     }
 
+    @Command(name = "split", description = "Split the checkout shards into a fixed number. They can't be merged again.")
+    int split(
+            @Parameters(
+                            paramLabel = "COUNT",
+                            arity = "0..1",
+                            defaultValue = "0",
+                            description = "How many there are to be.")
+                    int count,
+            @Option(names = "--auto", description = "Let them split as nodes join.") boolean auto)
+            throws InterruptedException {
+        if ((count == 0) != auto) {
+            throw new CommandFailure("give either a count or --auto");
+        }
+        String path = "/v1/cluster/checkout-shards";
+        output.say(
+                auto ? remote().call("DELETE", path) : remote().put(path, Remote.fields("count", count)),
+                auto
+                        ? "Checkout shards will split as nodes join."
+                        : "There will be " + count + " checkout shards. `tpay cluster status` shows the splits.");
+        return 0;
+    }
+
     /** A node that has only just died leaves its shards without a leader for a moment, which needs nobody's word. */
     private boolean staysStoppedWithout(String node) throws InterruptedException {
         if (!new Outage(report()).waitsFor(node)) {

@@ -36,11 +36,15 @@ public record ClusterReport(JsonNode json) {
         return shards().allMatch(ClusterReport::isWhole);
     }
 
-    /** Whether it is healthy, and no replica or leader is on its way to another node. */
+    /** Whether it is healthy, no shard is splitting, and no replica or leader is on its way to another node. */
     public boolean isSettled() {
         return isHealthy()
                 && shards().allMatch(shard ->
-                        !shard.has("move") && shard.path("leader").equals(shard.path("preferred_leader")));
+                        !isChanging(shard) && shard.path("leader").equals(shard.path("preferred_leader")));
+    }
+
+    private static boolean isChanging(JsonNode shard) {
+        return shard.has("move") || shard.has("splitting_from");
     }
 
     private static boolean isWhole(JsonNode shard) {
@@ -74,7 +78,7 @@ public record ClusterReport(JsonNode json) {
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
-        List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || shard.has("move"))
+        List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || isChanging(shard))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))
                 .toList();
         printSome(notable.stream().map(ClusterReport::describe).toList(), out);
@@ -128,7 +132,11 @@ public record ClusterReport(JsonNode json) {
                         IntStream.range(0, nodes.size())
                                 .mapToObj(replicaId -> nodes.get(replicaId) + " " + states.get(replicaId))
                                 .collect(Collectors.joining(", ")),
-                        shard.has("leader") ? "" : "; no leader",
+                        (shard.has("leader") ? "" : "; no leader")
+                                + (shard.has("splitting_from")
+                                        ? "; taking half of shard "
+                                                + shard.path("splitting_from").asString()
+                                        : ""),
                         move.isObject()
                                 ? "; moving from " + move.path("from").asString() + " to "
                                         + move.path("to").asString()

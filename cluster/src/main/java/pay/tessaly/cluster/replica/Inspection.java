@@ -3,6 +3,7 @@ package pay.tessaly.cluster.replica;
 import java.util.function.Supplier;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
 
 /**
@@ -10,9 +11,16 @@ import pay.tessaly.cluster.store.LogPosition;
  *
  * @param leased whether it may call the gateway
  * @param machine the state as of {@code applied}
+ * @param lagging the state machine as it is, which on a follower may be before {@code applied}
  */
 public record Inspection(
-        int term, boolean leading, boolean leased, LogPosition applied, Encodable machine, Supplier<Archive> history) {
+        int term,
+        boolean leading,
+        boolean leased,
+        LogPosition applied,
+        Encodable machine,
+        Supplier<Archive> history,
+        StateMachine lagging) {
     /** As of {@code applied}. For this or the machine a follower that lags catches up, and stops if it meets damage. */
     public Archive archive() {
         return history.get();

@@ -32,6 +32,11 @@ final class LazyApplier implements Encodable {
         this.mayLag = mayLag;
     }
 
+    /** Only for an {@link Inspection}, which must not change when batches are applied. */
+    StateMachine lagging() {
+        return machine;
+    }
+
     /** Takes a committed batch that nobody here waits for. */
     void add(byte[] batch) {
         waiting.add(batch);

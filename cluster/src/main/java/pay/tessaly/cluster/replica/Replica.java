@@ -322,7 +322,8 @@ final class Replica {
                         () -> {
                             guarded(applier::current);
                             return store.archive();
-                        });
+                        },
+                        applier.lagging());
     }
 
     void publish() {

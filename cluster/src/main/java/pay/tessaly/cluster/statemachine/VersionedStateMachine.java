@@ -23,6 +23,10 @@ public final class VersionedStateMachine implements StateMachine {
         this.clusterLevel = clusterLevel;
     }
 
+    public StateMachine inner() {
+        return stateMachine;
+    }
+
     @Override
     public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
         FeatureLevel marked = FeatureLevel.readMark(command);

@@ -8,12 +8,18 @@ import pay.tessaly.base.Encoder;
 /** What a backup asks of a shard's leader. */
 public record BarrierQuery(Step step, long id, int from) implements Encodable {
     public enum Step {
+        /** {@code from} is the number of shards that the backup knows of. */
         HOLD,
         TAKE,
         /** The image's bytes from {@code from}. */
         READ;
 
         static final List<Step> ALL = List.of(values());
+    }
+
+    /** Whether this begins a backup that would lack a shard. A split ends a hold, so no later step needs to ask. */
+    public boolean leavesOut(int shard) {
+        return step == Step.HOLD && shard >= from;
     }
 
     @Override

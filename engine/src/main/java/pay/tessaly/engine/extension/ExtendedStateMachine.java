@@ -80,8 +80,9 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
             if (!isForExtension(command)) {
                 return main.screen(command, logged);
             }
+            Decoder again = command.fork();
             pick(extensions, command).check(command);
-            return null;
+            return pick(duties, again).screen(again);
         }
 
         @Override

@@ -1,9 +1,12 @@
 package pay.tessaly.engine.extension;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -23,6 +26,11 @@ public interface StateMachineExtension extends Encodable {
     /** What an extension does while its replica leads. */
     interface Duty {
         Reply answer(Decoder query);
+
+        /** Answers a caller's command that must not be committed here, or gives null. */
+        default @Nullable Answer screen(Decoder command) {
+            return null;
+        }
 
         /** @param barrier for a query that must see every outcome that a client has seen */
         default void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
@@ -44,6 +52,12 @@ public interface StateMachineExtension extends Encodable {
     default void upgrade(FeatureLevel level) {}
 
     void load(Decoder image);
+
+    /** At a split, in the parent: writes what the child needs beside the history, and gives that up. */
+    default void handOver(HashSlice given, Encoder out) {}
+
+    /** In the child, which has copied its half of the history. */
+    default void takeOver(Decoder in, CopiedPositions positions) {}
 
     Duty lead(Leader leader);
 

@@ -17,6 +17,8 @@ import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.engine.split.Subjects;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
@@ -94,11 +96,19 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     @Override
     public @Nullable Answer screen(Decoder in, Encoder logged) {
         CheckoutCommand command = CheckoutCommand.read(in);
+        Answer elsewhere = redirect(Subjects.of(command));
+        if (elsewhere != null) {
+            return elsewhere;
+        }
         if (command instanceof CheckoutCommand.Settle(Outcome outcome) && in.remaining() > 0) {
             return calledBack(outcome, in);
         }
         Answer tooNew = refusalByLevel(command);
         return tooNew != null ? tooNew : screen(command, logged);
+    }
+
+    private @Nullable Answer redirect(@Nullable String key) {
+        return Redirect.ifNeeded(orchestrator.ownership(), context.shard().id(), key);
     }
 
     private @Nullable Answer screen(CheckoutCommand command, Encoder logged) {
@@ -184,7 +194,13 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
 
     @Override
     void read(Query query, Consumer<Answer> reply) {
-        if (query instanceof Query.Inspect || isAboutUnconfirmed(query)) {
+        Answer elsewhere = redirect(Subjects.of(query));
+        if (elsewhere != null) {
+            reply.accept(elsewhere);
+        } else if (query instanceof Query.Cut cut
+                && cut.query().leavesOut(orchestrator.ownership().lastHeir())) {
+            reply.accept(Answer.unavailable("a shard was split while the backup began"));
+        } else if (query instanceof Query.Inspect || isAboutUnconfirmed(query)) {
             completions.await(reply, _ -> {
                 if (isAboutUnconfirmed(query)) {
                     reply.accept(EarlyCompletions.UNCONFIRMED);

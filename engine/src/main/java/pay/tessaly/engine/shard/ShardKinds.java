@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.money.saga.OperationRef;
 
 /** The two kinds of shard. Their names are also the roles that a node can have. */
@@ -16,6 +17,8 @@ public final class ShardKinds {
     private static final int MAX_LEDGER_SHARDS = 48;
 
     private static final int MAX_CHECKOUT_SHARDS = 2048;
+
+    public static final List<SplitPlanner.Kind> SPLITTABLE = List.of(new SplitPlanner.Kind(CHECKOUT, 0));
 
     private ShardKinds() {}
 

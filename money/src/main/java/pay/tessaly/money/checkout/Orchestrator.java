@@ -19,6 +19,7 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -36,12 +37,18 @@ public final class Orchestrator implements SagaStateMachine {
     private final Outbox outbox;
     private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
+    private final Ownership ownership;
     private FeatureLevel level = FeatureLevel.V0_2;
 
     /** Where the records of release 0.2 end. Its checkouts don't hold their {@link Returns}. */
     private long firstLevelEnd;
 
     public Orchestrator(Archive archive, int ledgerShards) {
+        this(archive, ledgerShards, new Ownership());
+    }
+
+    public Orchestrator(Archive archive, int ledgerShards, Ownership ownership) {
+        this.ownership = ownership;
         checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
         refundable = new Refundable(archive);
@@ -74,7 +81,7 @@ public final class Orchestrator implements SagaStateMachine {
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.WakeDue(int limit) -> {
-                checkouts.wakeDue(nowMs, limit, effects);
+                checkouts.wakeDue(nowMs, limit, ownership::owns, effects);
                 yield Verdict.OK;
             }
             case CheckoutCommand.Park(List<String> ids) -> {
@@ -146,6 +153,9 @@ public final class Orchestrator implements SagaStateMachine {
     }
 
     private void posted(Outbox.Owed owed, Context context) {
+        if (!isOwn(owed)) {
+            return;
+        }
         if (owed.waiting() != null) {
             posted(owed.waiting(), owed.entry(), context);
             return;
@@ -164,9 +174,14 @@ public final class Orchestrator implements SagaStateMachine {
         }
     }
 
+    /** After a split both shards have the entries that were owed then, and only one has the saga that waits. */
+    private boolean isOwn(Outbox.Owed owed) {
+        return ownership.owns(owed.entry().checkout());
+    }
+
     /** The checkout of a sale, if its sales are all that it waits for. One whose legs end alone may wait for more. */
     private @Nullable Checkout completedBy(Outbox.Owed owed) {
-        if (owed.entry().kind() != EntryKind.SALE) {
+        if (owed.entry().kind() != EntryKind.SALE || !isOwn(owed)) {
             return null;
         }
         Checkout checkout = owed.waiting() != null
@@ -274,6 +289,22 @@ public final class Orchestrator implements SagaStateMachine {
         return watchedHolds;
     }
 
+    public Ownership ownership() {
+        return ownership;
+    }
+
+    Sagas<Checkout> checkouts() {
+        return checkouts;
+    }
+
+    Sagas<Refund> refunds() {
+        return refunds;
+    }
+
+    long firstLevelEnd() {
+        return firstLevelEnd;
+    }
+
     public Outbox outbox() {
         return outbox;
     }
@@ -292,7 +323,7 @@ public final class Orchestrator implements SagaStateMachine {
         level = next;
     }
 
-    private void endFirstLevelAt(long position) {
+    void endFirstLevelAt(long position) {
         firstLevelEnd = position;
         checkouts.completeWhenRead(position, old -> old.restate(Returns.of(old, refundable)));
     }

@@ -18,6 +18,10 @@ import pay.tessaly.money.ledger.LedgerCommand;
 /**
  * Entries that a checkout shard owes to the ledger. It is part of the shard's state, so an entry commits together with
  * the step that causes it. Each ledger shard has its own queue, numbered from 1.
+ *
+ * <p>At a split the child gets a copy of all that is owed. Those entries keep the parent's stream and numbers, so either
+ * shard may send them, and the ledger posts them once. The child numbers on from there in a stream of its own, which it
+ * starts only when the shared entries are posted, so that no refund overtakes its sale.
  */
 public final class Outbox implements Encodable {
     /** @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up */
@@ -26,10 +30,14 @@ public final class Outbox implements Encodable {
     private static final class Backlog {
         final ArrayDeque<Owed> entries = new ArrayDeque<>();
         long acknowledged;
+
+        /** The entries up to this number are in the parent's stream. */
+        long sharedUpTo;
     }
 
     private final List<Backlog> queues;
     private int size;
+    private int parentStream;
 
     Outbox(int ledgerShards) {
         queues = Stream.generate(Backlog::new).limit(ledgerShards).toList();
@@ -66,15 +74,17 @@ public final class Outbox implements Encodable {
     public LedgerCommand.Post next(int source, int ledgerShard, long postedUpTo, long sentUpTo, int maxEntries) {
         Backlog queue = queues.get(ledgerShard);
         long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
+        boolean isShared = Math.max(postedUpTo, queue.acknowledged) < queue.sharedUpTo;
+        long room = isShared ? Math.min(maxEntries, queue.sharedUpTo - from) : maxEntries;
         List<Entry> batch = new ArrayList<>();
         long number = queue.acknowledged;
-        for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < maxEntries; number++) {
+        for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < room; number++) {
             Owed owed = each.next();
             if (number >= from) {
                 batch.add(owed.entry);
             }
         }
-        return new LedgerCommand.Post(source, postedUpTo, from, batch);
+        return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, batch);
     }
 
     public boolean holds(Predicate<Entry> which) {
@@ -104,5 +114,28 @@ public final class Outbox implements Encodable {
             queue.acknowledged = in.number();
             in.list(Entry::read).forEach(entry -> add(entry, null));
         }
+    }
+
+    /** Fills an empty outbox from the binary form of its parent's. */
+    void share(int stream, Decoder in) {
+        parentStream = stream;
+        load(in);
+        queues.forEach(queue -> queue.sharedUpTo = queue.acknowledged + queue.entries.size());
+    }
+
+    /** Whether it still has entries of its parent's stream. */
+    public boolean isSharing() {
+        return queues.stream().anyMatch(queue -> queue.acknowledged < queue.sharedUpTo);
+    }
+
+    /** Apart from the binary form, since only a shard that has been split has this. */
+    public void writeSharing(Encoder out) {
+        out.number(parentStream);
+        queues.forEach(queue -> out.number(queue.sharedUpTo));
+    }
+
+    public void loadSharing(Decoder in) {
+        parentStream = in.count();
+        queues.forEach(queue -> queue.sharedUpTo = in.number());
     }
 }

@@ -20,6 +20,11 @@ import pay.tessaly.money.saga.Stored;
 
 /** A movement that this shard has on record, and whom it concerns. A payout has no checkout. */
 public record Booked(Movement movement, String checkout, String seller) implements Encodable {
+    /** The id that decides which checkout shard has it. */
+    public String subject() {
+        return checkout.isEmpty() ? movement.id() : checkout;
+    }
+
     /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */
     public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
         switch (item.kind()) {

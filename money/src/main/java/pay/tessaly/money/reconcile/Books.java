@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
@@ -18,6 +19,11 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
     }
 
     FeatureLevel level();
+
+    /** Only a checkout shard splits. */
+    default Ownership ownership() {
+        return this instanceof CheckoutBooks checkouts ? checkouts.shard().ownership() : Ownership.WHOLE;
+    }
 
     void post(Entry entry, long nowMs);
 

@@ -39,6 +39,11 @@ public record Break(
         return "b" + shard + '-' + number;
     }
 
+    /** See {@link Booked#subject}. */
+    public String subject() {
+        return difference.checkout().isEmpty() ? difference.either().id() : difference.checkout();
+    }
+
     public boolean isOpen() {
         return resolution == Resolution.OPEN;
     }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -42,7 +44,7 @@ public final class Breaks implements Encodable {
     void raise(Difference found, Sums cleared, long nowMs) {
         String operationKey = "!operation:" + found.either().id();
         Archive.Item indexed = archive.find(operationKey);
-        Break earlier = indexed == null ? null : find(indexed.value().count());
+        Break earlier = indexed == null ? null : findOwn(indexed.value().count());
         Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
         Difference single = requireNonNull(named(found));
         if (earlier != null && whole != null) {
@@ -196,6 +198,25 @@ public final class Breaks implements Encodable {
         return item == null ? null : Break.read(item.value());
     }
 
+    private @Nullable Break findOwn(int number) {
+        Break found = find(number);
+        return found != null && books.ownership().owns(found.subject()) ? found : null;
+    }
+
+    /** A break goes with its checkout, under its old id. The child numbers its own from where the parent had got to. */
+    public void handOver(HashSlice given, Encoder out) {
+        BitSet moved = new BitSet();
+        open.stream()
+                .filter(number -> given.contains(requireNonNull(find(number)).subject()))
+                .forEach(moved::set);
+        open.andNot(moved);
+        out.number(count).bytes(moved.toByteArray());
+    }
+
+    public void takeOver(Decoder in) {
+        load(in);
+    }
+
     /** Oldest first. */
     public List<Break> list(int afterNumber, boolean onlyOpen, int limit) {
         List<Break> found = new ArrayList<>();
@@ -204,7 +225,7 @@ public final class Breaks implements Encodable {
             if (number < 0) {
                 break;
             }
-            found.add(requireNonNull(find(number)));
+            Optional.ofNullable(findOwn(number)).ifPresent(found::add);
         }
         return found;
     }

@@ -226,6 +226,11 @@ public final class Reconciliation implements Encodable {
         return new Decoder(progress);
     }
 
+    /** In a child: it goes on from where its parent had got to. */
+    public void takeOver(byte[] parentsProgress) {
+        progress = parentsProgress;
+    }
+
     @Override
     public void write(Encoder out) {
         breaks.write(out);

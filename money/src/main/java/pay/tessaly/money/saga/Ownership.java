@@ -15,6 +15,9 @@ import pay.tessaly.base.HashSlice;
 public final class Ownership implements Encodable {
     public static final int NO_SHARD = -1;
 
+    /** Of a shard that can't split, and so never changes it. */
+    public static final Ownership WHOLE = new Ownership();
+
     private static final long NOT_YET = -1;
 
     /** A child, and the ids that it was given. */
@@ -24,6 +27,7 @@ public final class Ownership implements Encodable {
     private HashSlice slice;
     private long firstOwnPosition;
     private long parentsEnd;
+    private boolean hasCaughtUp;
 
     /** For a shard that a cluster is founded with. */
     public Ownership() {
@@ -47,6 +51,15 @@ public final class Ownership implements Encodable {
 
     public boolean isFilling() {
         return firstOwnPosition == NOT_YET;
+    }
+
+    /** Whether a child has once had all of its parent's history. Only then does it ask the parent to give the ids up. */
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    public void catchUp() {
+        hasCaughtUp = true;
     }
 
     public HashSlice slice() {
@@ -95,12 +108,13 @@ public final class Ownership implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        slice.write(out.number(firstOwnPosition).number(parentsEnd));
+        slice.write(out.number(firstOwnPosition).number(parentsEnd).flag(hasCaughtUp));
         out.list(heirs, (heir, to) -> heir.slice.write(to.number(heir.shard)));
     }
 
     public void load(Decoder in) {
         takeOver(in.number(), in.number());
+        hasCaughtUp = in.flag();
         slice = HashSlice.read(in);
         heirs.addAll(in.list(from -> new Heir(from.count(), HashSlice.read(from))));
     }

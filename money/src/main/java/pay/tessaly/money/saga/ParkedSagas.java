@@ -46,6 +46,11 @@ public final class ParkedSagas implements Encodable {
         return item != null && item.kind() == Stored.PARKED;
     }
 
+    /** After a split. Until then the count is too high, which only costs look-ups. */
+    public void countHandedOver(long sagas) {
+        count -= sagas;
+    }
+
     void countWoken() {
         count--;
     }

@@ -1,10 +1,12 @@
 package pay.tessaly.money.saga;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -130,8 +132,13 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** Brings parked sagas whose time is up into memory. It looks at {@code limit} deadlines at most. */
     public void wakeDue(long nowMs, int limit, Effects effects) {
+        wakeDue(nowMs, limit, _ -> true, effects);
+    }
+
+    /** @param isOwn leaves out those that a split has taken away, whose deadlines are still here */
+    public void wakeDue(long nowMs, int limit, Predicate<String> isOwn, Effects effects) {
         parked.takeDue(nowMs, limit, item -> {
-            if (!isInMemory(item.key())) {
+            if (!isInMemory(item.key()) && isOwn.test(item.key())) {
                 S saga = reader.apply(item.key(), item.value());
                 active.put(item.key(), saga);
                 parked.countWoken();
@@ -146,6 +153,41 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (saga != null && saga.isIdle()) {
             changed(saga, Effects.NONE);
         }
+    }
+
+    /** Appends the copy of a final or parked saga's record. They must come in the order of the parent's history. */
+    public void inherit(int recordKind, String key, Decoder value) {
+        if (parked.contains(key)) {
+            parked.countWoken();
+        }
+        if (recordKind == Stored.PARKED) {
+            parked.park(reader.apply(key, value));
+        } else {
+            archive.append(recordKind, key, value::copyRest);
+        }
+    }
+
+    /** Writes the sagas in memory that have these keys, and forgets them. */
+    public void handOver(Predicate<String> isGiven, Encoder out) {
+        List<S> given = open().stream()
+                .filter(saga -> isGiven.test(saga.key()))
+                .sorted(Comparator.comparing(Saga::key))
+                .toList();
+        given.forEach(saga -> evict(saga.key()));
+        out.list(given, (saga, to) -> saga.write(to.text(saga.key())));
+    }
+
+    /** Takes what {@link #handOver} wrote. Returns how many of the inherited sagas were parked at that moment. */
+    public long takeOver(Decoder in) {
+        List<S> given = in.list(from -> reader.apply(from.text(), from));
+        for (S saga : given) {
+            if (parked.contains(saga.key())) {
+                parked.countWoken();
+            }
+        }
+        long stillParked = parked.count();
+        given.forEach(saga -> store(saga, true));
+        return stillParked;
     }
 
     /** Must follow every change to a saga. */

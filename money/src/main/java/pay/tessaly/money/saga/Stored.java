@@ -29,5 +29,21 @@ public final class Stored {
     public static final int SEARCH_PAGE = 62;
     public static final int SEARCH_RUN = 63;
 
+    public static final int HANDOVER = 90;
+    public static final int COPIED_POSITIONS = 91;
+
     private Stored() {}
+
+    /**
+     * The id that a key starts with, or empty if it starts with a sign. When a checkout shard splits, a record goes with
+     * that checkout, and one that names none stays.
+     */
+    public static String idIn(String key) {
+        int end = 0;
+        while (end < key.length()
+                && (Character.isLetterOrDigit(key.charAt(end)) || "_.-".indexOf(key.charAt(end)) >= 0)) {
+            end++;
+        }
+        return key.substring(0, end);
+    }
 }

@@ -13,16 +13,18 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.World;
 
-/** A node starts no gateway call for a shard once another has been elected to lead it. */
+/** A node starts no gateway call for a shard once another has been elected to lead it, or for an id that it has given away. */
 public final class Fence implements Scenario {
     /** The kind and the owner in the reference of a write or a search. */
     private static final Pattern REFERENCE = Pattern.compile("reference(?:\":\"|=)[^:]+:(\\w):([^:]+):");
 
     private final World world;
+    private final TrueOwners owners;
     private final Map<Integer, Integer> latestTermLed = new HashMap<>();
 
     public Fence(World world) {
         this.world = world;
+        owners = new TrueOwners(world);
         world.gateway().onCall(this::onCall);
     }
 
@@ -33,8 +35,7 @@ public final class Fence implements Scenario {
             return;
         }
         String kind = reference.group(1).equals("p") ? ShardKinds.LEDGER : ShardKinds.CHECKOUT;
-        int shard =
-                caller.node().view().placement().owner(kind, reference.group(2)).id();
+        int shard = owners.of(caller.node().view().placement(), kind, reference.group(2));
         for (Machine machine : world.machines()) {
             Inspection replica = machine.inspect(shard);
             if (replica != null && replica.leading()) {

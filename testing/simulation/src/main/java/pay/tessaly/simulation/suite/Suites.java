@@ -141,7 +141,8 @@ public final class Suites {
                     RoundSuites.all(),
                     PendingSuites.all(),
                     SupportSuites.all(),
-                    HoldSuites.all())
+                    HoldSuites.all(),
+                    SplitSuites.all())
             .flatMap(each -> each)
             .toList();
 

@@ -1,0 +1,112 @@
+package pay.tessaly.engine.split;
+
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.saga.Ownership;
+
+/** A child's leader, taking its split from one step to the next. It has one call out at a time. */
+final class Filler {
+    private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
+
+    /** Leaves the parent's event loop to its payments. */
+    private static final long PAUSE_MS = 5;
+
+    private static final long RETRY_MS = 500;
+    private static final long MAX_BACKLOG_MS = 100;
+
+    private final SplittableShard machine;
+    private final Ownership ownership;
+    private final Router router;
+    private final Leader leader;
+    private final Split split;
+    private long fetchedUpTo;
+    private boolean hasFetchedAll;
+    private boolean isWaiting;
+    private boolean isDone;
+
+    Filler(SplittableShard machine, Leader leader, Split split) {
+        this.machine = machine;
+        this.leader = leader;
+        this.split = split;
+        ownership = machine.ownership();
+        router = machine.reactor.router();
+        fetchedUpTo = machine.copiedUpTo();
+    }
+
+    void proceed() {
+        if (isDone || isWaiting || !machine.isUpgraded() || !isAt(Split.Stage.FILLING)) {
+            return;
+        }
+        if (!ownership.isFilling()) {
+            announce();
+        } else if (!hasFetchedAll && leader.backlogMs() <= MAX_BACKLOG_MS && hasRoom()) {
+            router.read(
+                    split.parent(),
+                    new HistoryPiece.Query(split.child(), split.slice(), fetchedUpTo),
+                    0,
+                    ifOk(answer -> onPiece(HistoryPiece.read(answer.body()))));
+        }
+    }
+
+    private boolean isAt(Split.Stage stage) {
+        return machine.reactor.view().placement().splits().isAt(split.child(), stage);
+    }
+
+    /** Once it has caught up, the parent may have given the ids up, and little is left to copy. */
+    private boolean hasRoom() {
+        return ownership.hasCaughtUp() || !leader.isDiskNearlyFull();
+    }
+
+    private void onPiece(HistoryPiece piece) {
+        leader.propose(new SplitCommand.Copy(piece));
+        fetchedUpTo = piece.next();
+        hasFetchedAll = piece.reach() == HistoryPiece.Reach.END_OF_HANDOVER;
+        if (piece.reach() == HistoryPiece.Reach.END_OF_HISTORY && ownership.hasCaughtUp()) {
+            router.write(split.parent(), new SplitCommand.Give(split.child(), split.slice()), ifOk(_ -> proceed()));
+        } else {
+            rest(PAUSE_MS);
+        }
+    }
+
+    /** The parent hears first, since the directory may split it again as soon as it knows. */
+    private void announce() {
+        var taken = new SplitCommand.Taken(split.child(), machine.parkedHoldsTaken());
+        Split owning = split.at(Split.Stage.OWNING);
+        var news = new DirectoryCommand.Configure(
+                machine.reactor.loop().random().nextLong(), owning.setting(), owning.value());
+        router.write(split.parent(), taken, ifOk(_ -> router.write(Shard.DIRECTORY_ID, news, ifOk(_ -> finish()))));
+    }
+
+    private void finish() {
+        isDone = true;
+        LOG.info("shard {} has taken over half of the ids of shard {}", split.child(), split.parent());
+    }
+
+    /** An answer that comes after the term as leader is dropped. */
+    private Consumer<Answer> ifOk(Consumer<Answer.Ok> then) {
+        isWaiting = true;
+        return answer -> leader.later(0, () -> {
+            isWaiting = false;
+            if (answer instanceof Answer.Ok ok) {
+                then.accept(ok);
+            } else {
+                rest(RETRY_MS);
+            }
+        });
+    }
+
+    private void rest(long pauseMs) {
+        isWaiting = true;
+        leader.later(pauseMs, () -> {
+            isWaiting = false;
+            proceed();
+        });
+    }
+}

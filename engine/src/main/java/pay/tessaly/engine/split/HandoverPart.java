@@ -1,0 +1,43 @@
+package pay.tessaly.engine.split;
+
+import java.util.Arrays;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * One record of what a parent had in memory for its child at the split. That goes into the parent's history, so it
+ * reaches every replica, copy and backup, and the child can fetch it at any later time.
+ */
+record HandoverPart(int child, boolean isLast, Decoder bytes) {
+    private static final int MAX_BYTES = 16 << 10;
+
+    static void appendAll(Archive archive, int child, byte[] handover) {
+        for (int from = 0; from < handover.length; from += MAX_BYTES) {
+            byte[] part = Arrays.copyOfRange(handover, from, Math.min(handover.length, from + MAX_BYTES));
+            boolean isLast = from + part.length == handover.length;
+            archive.append(
+                    Stored.HANDOVER,
+                    Archive.NO_KEY,
+                    out -> out.number(child).flag(isLast).bytes(part));
+        }
+    }
+
+    /** Joins the parts that the child has copied. */
+    static Decoder readAll(Archive archive, long firstPosition) {
+        Encoder whole = new Encoder();
+        archive.scan(firstPosition, item -> {
+            if (item.kind() == Stored.HANDOVER) {
+                read(item).bytes.copyRest(whole);
+            }
+            return true;
+        });
+        return new Decoder(whole.toBytes());
+    }
+
+    static HandoverPart read(Archive.Item item) {
+        Decoder in = item.value().fork();
+        return new HandoverPart(in.count(), in.flag(), in.nested());
+    }
+}

@@ -1,0 +1,47 @@
+package pay.tessaly.engine.split;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.checkout.CheckoutCommand;
+
+/** The checkout that a call to a checkout shard is about, as a key that starts with its id, or null if it is about none. */
+public final class Subjects {
+    private Subjects() {}
+
+    public static @Nullable String of(CheckoutCommand command) {
+        return switch (command) {
+            case CheckoutCommand.Submit submit -> submit.id();
+            case CheckoutCommand.Settle settle -> settle.outcome().ref().owner();
+            case CheckoutCommand.Captured captured -> captured.id();
+            case CheckoutCommand.Signal signal -> signal.id();
+            case CheckoutCommand.CaptureLeg leg -> leg.id();
+            case CheckoutCommand.CancelLeg leg -> leg.id();
+            case CheckoutCommand.Undo undo -> undo.id();
+            case CheckoutCommand.EndHoldWatch watch -> watch.id();
+            case CheckoutCommand.AskRefund refund -> refund.checkout();
+            case CheckoutCommand.TryRefund refund -> refund.asked().checkout();
+            case CheckoutCommand.RefundAll refund -> refund.checkout();
+            case CheckoutCommand.Posted _, CheckoutCommand.WakeDue _, CheckoutCommand.Park _ -> null;
+        };
+    }
+
+    public static @Nullable String of(Query query) {
+        return switch (query) {
+            case Query.Find find -> find.key();
+            case Query.Trace trace -> trace.key();
+            case Query.Settle settle -> settle.asked().ref().owner();
+            case Query.AwaitLeg leg -> leg.checkout();
+            case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
+            case Query.Cut _,
+                    Query.OfRecovery _,
+                    Query.SellerTotals _,
+                    Query.ShardTotals _,
+                    Query.OfLedger _,
+                    Query.OfFinance _,
+                    Query.Verify _,
+                    Query.JournalFrom _,
+                    Query.JournalBetween _ -> null;
+        };
+    }
+}

@@ -1,0 +1,29 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Who owns an id.
+plant split-no-pause split-ambush split/SplitRole 'pause();
+        return null;' 'return null;'
+plant split-stale-read split-story leader/CheckoutLeader 'redirect(Subjects.of(query))' 'redirect(null)'
+plant split-stale-write split-story leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
+plant split-forgets-refunds split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.REFUNDABLE -> false;'
+plant split-forgets-checkouts split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.CHECKOUT -> false;'
+plant split-both-wake split-holds checkout/Orchestrator 'ownership::owns' '_ -> true'
+plant split-parked-twice split-holds saga/ParkedSagas 'count -= sagas;' ''
+
+# The outbox.
+plant split-own-stream split-ambush checkout/Outbox 'isShared ? parentStream : source' source
+plant split-parents-stream split-ambush checkout/Outbox 'isShared ? parentStream : source' 'queue.sharedUpTo > 0 ? parentStream : source'
+
+# Events.
+plant split-repeats-events split-story events/EventsExtension 'position == 0 ? ownership.firstOwnPosition() : position' position
+plant split-child-first split-story api/FeedPager 'run.parentsEnd > 0 &&' 'false &&'
+
+# Reconciliation.
+plant split-rows-to-parent split-books reconcile/FeedReader 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
+plant split-old-rows-cached split-books reconcile/Reconciler 'readers.values().forEach(FeedReader::forgetPages);' ''
+plant split-matches-again split-books reconcile/Matching 'positions.firstFrom(scanned)' 0
+
+# The child's replicas, and backups.
+plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
+plant split-parent-copied-first split-restore backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'

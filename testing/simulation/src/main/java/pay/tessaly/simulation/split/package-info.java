@@ -1,0 +1,2 @@
+/** Checkout shards that split while they serve. */
+package pay.tessaly.simulation.split;
