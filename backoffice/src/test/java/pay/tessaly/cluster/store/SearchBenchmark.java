@@ -61,7 +61,6 @@ final class SearchBenchmark {
             }
             history.flush();
             history.startIndexing().run();
-            history.finishIndexing();
             indexNs -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             indexBytes -= history.end();
             shard.index();
