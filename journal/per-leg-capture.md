@@ -35,8 +35,9 @@ It also took any void as proof that the checkout was undone, and would have refu
 `legs_ended`. Skipping the search for voids would have been simpler, and wrong: a leg's capture that is sent to a checkout which the lost
 cluster captured whole and refunded would credit the seller with refunded money.
 
-One case is left. A whole capture that the lost cluster refused with 409 is accepted if it is sent again first. The checkout then ends
-all or nothing, as that call asks, and the books still match the gateway.
+The first version let a whole capture through, on the ground that no client mixes the two. But the restored books show such a hold as
+untouched, so a job that captures old holds would. It now gets 503 until one search for each leg has come back. It doesn't wait the
+65 s that proof takes, since that would stop every shipment. So a leg's capture that is still held up on its way to the gateway can be missed.
 
 ## Shortcuts that don't apply
 

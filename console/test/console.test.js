@@ -141,6 +141,20 @@ test("release a seller's pending funds, find a debt and export the journal", asy
   assert.match(readFileSync(await download.path(), "utf8"), /funds_released,.*,seller:courier:pending,1000,0/);
 });
 
+test("capture part of one leg, and cancel the other", async () => {
+  const legs = ["shipper", "dropper"].map((seller) => ({ seller, amount: 1000 }));
+  const order = { shopper: "u", currency: "USD", payment_method: "tok", capture: "manual", legs };
+  await api("PUT", "/v1/checkouts/apart?wait=60&until=authorized", order);
+  await page.goto(`${base}/#/checkouts/apart`);
+  await page.getByRole("button", { name: "Capture leg" }).first().click();
+  await page.getByLabel("Amount in USD").fill("4");
+  await press("Capture leg");
+  await see("reduced from $10.00");
+  await press("Cancel leg");
+  await press("Cancel leg");
+  await see("Release of the hold of $16.00");
+});
+
 test("a refund's dialog names its checkout, and leaves with it", async () => {
   await Promise.all([sell("a"), sell("b")]);
   await page.goto(`${base}/#/checkouts/a`);

@@ -12,5 +12,6 @@ plant leg-booked-twice legs reconcile/Booked 'legs == null || !legs.state(leg).h
 plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'
 plant leg-void-undoes restored-legs recovery/Recovery '!result.reason().equals(PerLeg.LEGS_ENDED)' true
 plant leg-terms-forgotten restored-legs recovery/Recovery 'LegTerms.ofLabel(result.reason())' null
-plant leg-cancel-unsearched restored-legs recovery/Recovery 'checkout -> checkout.awaitsCallOn(seller)' '_ -> false'
+plant leg-cancel-unsearched restored-legs recovery/Recovery 'checkout.awaitsCallOn(seller) &&' 'false &&'
+plant whole-over-legs restored-legs recovery/Recovery ': isLookingForLegs(checkout)' ': false'
 plant leg-proves-others restored-legs recovery/Recovery 'if (!capture.isPerLeg())' 'if (true)'

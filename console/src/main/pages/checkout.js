@@ -5,6 +5,7 @@ import { Problem, call, get, url } from "../api.js";
 import { perform } from "../dialog.js";
 import { h } from "../dom.js";
 import { duration, money, sentence, time, words } from "../format.js";
+import { legActions } from "../legs.js";
 import { badge, button, code, empty, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
 import { returned } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
@@ -52,22 +53,27 @@ function legStatus(leg, entries, currency) {
   const { refunded, chargedBack, left } = returned(leg, entries);
   return [
     badge(leg.status),
+    leg.capture && leg.capture.amount < leg.amount && h("div.quiet", {}, `reduced from ${money(leg.amount, currency)}`),
     refunded > 0 && h("div.quiet", {}, `${money(refunded, currency)} refunded`),
     chargedBack > 0 && h("div.quiet", {}, `${money(chargedBack, currency)} charged back`),
-    left < leg.amount && h("div", {}, `${money(left, currency)} left`),
+    left < (leg.capture ?? leg).amount && h("div", {}, `${money(left, currency)} left`),
   ];
 }
 
 /** @type {(checkout: Timeline, entries: Entry[]) => Child} */
-const legs = ({ legs, currency }, entries) =>
-  table(legs, [
+function legs(checkout, entries) {
+  const { currency } = checkout;
+  /** @type {(part: (sold: {amount: number, fee: number, tax: number}) => number) => (leg: Leg) => string} */
+  const sold = (part) => (leg) => money(part(leg.capture ?? leg), currency);
+  return table(checkout.legs, [
     ["Seller", (leg) => sellerLink(leg.seller)],
-    ["Status", (leg) => legStatus(leg, entries, currency), "wide"],
-    ["Amount", (leg) => money(leg.amount, currency), "number"],
-    ["Fee", (leg) => money(leg.fee, currency), "number"],
-    ["Tax", (leg) => money(leg.tax, currency), "number"],
-    ["Seller's share", (leg) => h("strong", {}, money(leg.amount - leg.fee - leg.tax, currency)), "number"],
+    ["Status", (leg) => h("div", {}, legStatus(leg, entries, currency), legActions(checkout, leg)), "wide"],
+    ["Amount", sold((leg) => leg.amount), "number"],
+    ["Fee", sold((leg) => leg.fee), "number"],
+    ["Tax", sold((leg) => leg.tax), "number"],
+    ["Seller's share", (leg) => h("strong", {}, sold(({ amount, fee, tax }) => amount - fee - tax)(leg)), "number"],
   ]);
+}
 
 /** @param {Entry[]} entries */
 function postings(entries) {
@@ -82,16 +88,19 @@ function postings(entries) {
       ["Debit", (entry) => amounts(entry, "debit"), "number"],
       ["Credit", (entry) => amounts(entry, "credit"), "number"],
     ],
-    h("p", {}, quiet("None. Sellers are credited only once every capture has succeeded.")),
+    h("p", {}, quiet("None. A seller is credited only once the sale is certain.")),
   );
 }
 
 /** @type {(checkout: Timeline, entries: Entry[]) => Child} */
 const actions = (checkout, entries) =>
   may("checkout") && [
-    checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
-    checkout.phase === "held" && button("Capture", () => signal(checkout.id, "capture"), "primary"),
-    checkout.status === "completed" && button("Refund", () => refund(checkout, entries)),
+    !checkout.per_leg && checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
+    !checkout.per_leg &&
+      checkout.phase === "held" &&
+      button("Capture", () => signal(checkout.id, "capture"), "primary"),
+    (checkout.status === "completed" || (checkout.per_leg && checkout.legs.some((leg) => leg.status === "captured"))) &&
+      button("Refund", () => refund(checkout, entries)),
   ];
 
 /** @type {(id: string) => Promise<{entries: Entry[], failure?: unknown}>} */
@@ -144,7 +153,7 @@ export async function checkoutPage({ id }) {
         facts({
           Shopper: checkout.shopper,
           "Payment method": code(checkout.payment_method),
-          Capture: words(checkout.capture),
+          Capture: checkout.per_leg ? "Leg by leg" : words(checkout.capture),
           "Reason for compensation": checkout.reason && words(checkout.reason),
           Created: `${time(checkout.created_at)} UTC`,
           "Times out": checkout.times_out_at && `${time(checkout.times_out_at)} UTC`,

@@ -141,6 +141,16 @@ class PaymentCommandsIT {
     }
 
     @Test
+    void legsAreCapturedAndCanceledOneByOne() throws Exception {
+        tpay(0, BUY.formatted("apart", "tok_visa", "s-21:1000:100:80 --leg s-22:500 --manual"));
+        assertThat(tpay(0, "checkout capture apart --seller s-21 --amount 500"))
+                .containsPattern("s-21 +1000 +100 +80 +captured +500 +50 +40");
+        assertThat(tpay(1, "checkout capture apart")).contains("alone");
+        assertThat(tpay(2, "checkout capture apart --amount 500")).contains("--seller");
+        assertThat(tpay(0, "checkout cancel apart --seller s-22")).containsPattern("s-22 .* canceled");
+    }
+
+    @Test
     void theExitStatusTellsDeclinedFromUnsettled() throws Exception {
         assertThat(tpay(1, BUY.formatted("no", "tok_decline", "s-3:100"))).contains("authorization_declined");
         assertThat(tpay(3, BUY.formatted("slow", "tok_slow_capture", "s-3:100 --wait 1")))

@@ -50,6 +50,23 @@ public final class Tessaly implements AutoCloseable {
         return call("POST", Paths.checkout(id), "/cancel", "", wait, Checkout.class);
     }
 
+    /** Captures one leg of a manual checkout. The wait ends with that leg, whatever the others do. */
+    public Checkout captureLeg(String checkout, String seller, LegTerms terms, Wait wait)
+            throws TessalyException, InterruptedException {
+        return JSON.treeToValue(
+                connection.sendAndAwaitLeg(checkout, seller, "/capture", terms.toJson(), wait), Checkout.class);
+    }
+
+    /** Captures all of the leg. */
+    public Checkout captureLeg(String checkout, String seller, Wait wait)
+            throws TessalyException, InterruptedException {
+        return captureLeg(checkout, seller, LegTerms.WHOLE, wait);
+    }
+
+    public Checkout cancelLeg(String checkout, String seller, Wait wait) throws TessalyException, InterruptedException {
+        return JSON.treeToValue(connection.sendAndAwaitLeg(checkout, seller, "/cancel", "", wait), Checkout.class);
+    }
+
     public Refund createRefund(String checkout, String id, String seller, long amount, Wait wait)
             throws TessalyException, InterruptedException {
         String body = JSON.writeValueAsString(Map.of("seller", seller, "amount", amount));

@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Money;
+import pay.tessaly.client.LegTerms;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Paths;
 import pay.tessaly.client.Wait;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -23,6 +26,8 @@ import picocli.CommandLine.TypeConversionException;
 @Command(name = "checkout", description = "Take a payment, refund it, or find why it is stuck.")
 public final class CheckoutCommands extends PaymentCommand {
     private static final String ID = "The checkout's id.";
+    private static final String ONE_LEG =
+            "Only this leg of a --manual checkout. The others must then end one by one too.";
 
     static final class LegParser implements ITypeConverter<Order.Leg> {
         private static final Pattern LEG =
@@ -114,15 +119,50 @@ public final class CheckoutCommands extends PaymentCommand {
         read(Paths.checkout(id), patience);
     }
 
-    @Command(description = "Take the money that a --manual checkout holds.")
-    void capture(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+    /** One leg, and how much of it. */
+    static final class Shipment {
+        @Option(names = "--seller", required = true, paramLabel = "ID", description = ONE_LEG)
+        private String seller;
+
+        @Option(names = "--amount", paramLabel = "MINOR_UNITS", description = "Default: all of the leg.")
+        private @Nullable Long amount;
+
+        @Option(names = "--fee", paramLabel = "MINOR_UNITS", description = "Default: its share of the amount.")
+        private @Nullable Long fee;
+
+        @Option(names = "--tax", paramLabel = "MINOR_UNITS", description = "Default: its share of the amount.")
+        private @Nullable Long tax;
+    }
+
+    @Command(
+            description = "Take the money that a --manual checkout holds, or one seller's part.",
+            footer = {"", "Example: tpay checkout capture order-1 --seller s-17 --amount 1300"})
+    void capture(
+            @Parameters(paramLabel = "ID", description = ID) String id,
+            @ArgGroup(exclusive = false) @Nullable Shipment leg,
+            @Mixin Patience patience)
             throws InterruptedException {
+        if (leg != null) {
+            String terms = new LegTerms(leg.amount, leg.fee, leg.tax).toJson();
+            expectLeg(
+                    remote().callAndAwaitLeg(id, leg.seller, "/capture", terms, patience.afterWrite()),
+                    leg.seller,
+                    "captured");
+            return;
+        }
         expect(remote().callAndWait("POST", Paths.checkout(id), "/capture", "", patience.afterWrite()), "completed");
     }
 
-    @Command(description = "Undo a checkout that hasn't completed.")
-    void cancel(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+    @Command(description = "Undo a checkout that hasn't completed, or drop one seller's leg.")
+    void cancel(
+            @Parameters(paramLabel = "ID", description = ID) String id,
+            @Option(names = "--seller", paramLabel = "ID", description = ONE_LEG) @Nullable String seller,
+            @Mixin Patience patience)
             throws InterruptedException {
+        if (seller != null) {
+            expectLeg(remote().callAndAwaitLeg(id, seller, "/cancel", "", patience.afterWrite()), seller, "canceled");
+            return;
+        }
         expect(remote().callAndWait("POST", Paths.checkout(id), "/cancel", "", patience.afterWrite()), "compensated");
     }
 

@@ -61,6 +61,9 @@ public final class Recovery {
 
     private final Set<String> searchingForCaptures = new HashSet<>();
 
+    /** Holds of which a search has shown no capture, though one that is held up may yet come. */
+    private final Set<String> seemUncaptured = new HashSet<>();
+
     private Recovery(Reactor reactor, Leader leader, CallDispatcher dispatcher, Gateway gateway) {
         this.reactor = reactor;
         this.leader = leader;
@@ -209,6 +212,25 @@ public final class Recovery {
         return checkout.phase().isUndecided();
     }
 
+    /**
+     * Whether a hold that is to be captured whole is first being searched for legs that were captured alone. Capturing all of
+     * such a one would charge for legs that were dropped, or refund those that shipped. It waits for one search, not for proof.
+     */
+    private boolean isLookingForLegs(Checkout checkout) {
+        String id = checkout.key();
+        if (stage() == RecoveryStage.LIVE
+                || !dispatcher.level().atLeast(FeatureLevel.V0_3)
+                || !checkout.awaitsCaptureRequest()
+                || provedNew.contains(id)
+                || seemUncaptured.contains(id)) {
+            return false;
+        }
+        if (searchingForCaptures.add(id)) {
+            searchForCaptures(id, checkout.waitingLegs(), true);
+        }
+        return true;
+    }
+
     /** A manual checkout has no open call to find this out by. A capture shows what its client had asked for. */
     private void searchForCaptures(String checkout, List<Order.Leg> legs, boolean absentForGood) {
         OperationRef capture =
@@ -221,7 +243,10 @@ public final class Recovery {
             searchingForCaptures.remove(checkout);
             if (result.isFound()) {
                 askAgain(capture, LegTerms.ofLabel(result.reason()));
-            } else if (absentForGood && result.isFinal()) {
+                return;
+            }
+            seemUncaptured.add(checkout);
+            if (absentForGood && result.isFinal()) {
                 provedUnfinished.add(checkout);
             }
         });
@@ -259,21 +284,24 @@ public final class Recovery {
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
                         book.find(id),
-                        checkout -> action == CheckoutCommand.Action.CANCEL && checkout.perLeg() == null);
+                        checkout -> checkout.perLeg() == null
+                                && (action == CheckoutCommand.Action.CANCEL
+                                        ? isLookingUp(checkout)
+                                        : isLookingForLegs(checkout)));
             case CheckoutCommand.CancelLeg(String id, String seller) ->
-                refusal(book.find(id), checkout -> checkout.awaitsCallOn(seller));
+                refusal(book.find(id), checkout -> checkout.awaitsCallOn(seller) && isLookingUp(checkout));
             case CheckoutCommand.CaptureLeg _ -> refusal(null, _ -> false);
             default -> null;
         };
     }
 
-    /** @param givesUp whether the call would give up something of the checkout that the lost cluster may have captured */
-    private @Nullable Answer refusal(@Nullable Saga saga, Predicate<Checkout> givesUp) {
+    /** @param mustWait whether the call might contradict what the lost cluster did with the checkout */
+    private @Nullable Answer refusal(@Nullable Saga saga, Predicate<Checkout> mustWait) {
         if (stage() == RecoveryStage.STANDBY) {
             return Answer.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
-        return saga instanceof Checkout checkout && givesUp.test(checkout) && isLookingUp(checkout)
-                ? Answer.unavailable("the cluster was restored, and is finding out whether this checkout completed")
+        return saga instanceof Checkout checkout && mustWait.test(checkout)
+                ? Answer.unavailable("the cluster was restored, and is finding out what became of this checkout")
                 : null;
     }
 
@@ -301,6 +329,7 @@ public final class Recovery {
         provedUnfinished.remove(sagaKey);
         provedNew.remove(sagaKey);
         searchingForCaptures.remove(sagaKey);
+        seemUncaptured.remove(sagaKey);
     }
 
     public void tick() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LegTerms;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.saga.OperationRef;
@@ -46,6 +47,33 @@ class LateFactsTest {
         assertThat(List.of(-shop.balance(Account.CLEARING), shop.payable(), shop.balance(Account.SUSPENSE)))
                 .containsExactly(atGateway, payable, suspense);
         assertThat(shop.balance(Account.REFUNDS_DUE)).isZero();
+    }
+
+    private void askForHalfOfOneLeg() {
+        shop = new ReconciledShop(FeatureLevel.LATEST, true);
+        shop.apply(new CheckoutCommand.CaptureLeg("c", "a", new LegTerms(500, LegTerms.UNSET, LegTerms.UNSET)));
+    }
+
+    @Test
+    void aChargebackThatOvertakesALegsCaptureIsBorneByItsSeller() {
+        askForHalfOfOneLeg();
+
+        shop.tell(CHARGEBACK, "cb", 200);
+        shop.settle(CAPTURE, "a", SUCCEEDED);
+
+        assertBooks(300, 210, 0);
+        assertThat(refund("r", 301)).isEqualTo(Refund.Phase.EXCEEDS_CAPTURED);
+    }
+
+    @Test
+    void aLegsCaptureThatFailsLateUndoesOnlyItsOwnSale() {
+        askForHalfOfOneLeg();
+        shop.settle(CAPTURE, "a", SUCCEEDED);
+
+        shop.failLate(CAPTURE, "a", 500);
+
+        assertBooks(0, 0, 0);
+        assertThat(shop.checkout().awaitsCallOn("b")).isTrue();
     }
 
     @Test

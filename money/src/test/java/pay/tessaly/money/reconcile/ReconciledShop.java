@@ -32,10 +32,14 @@ final class ReconciledShop {
     private Reconciliation reconciliation;
 
     ReconciledShop(FeatureLevel level) {
+        this(level, false);
+    }
+
+    ReconciledShop(FeatureLevel level, boolean manual) {
         this.level = level;
         start();
         List<Order.Leg> legs = List.of(new Order.Leg("a", LEG), new Order.Leg("b", Split.whole(5)));
-        apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, false, legs)));
+        apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
         settle(OperationRef.Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED);
     }
 

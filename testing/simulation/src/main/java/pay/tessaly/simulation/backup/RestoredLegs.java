@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 /** Holds whose legs were captured after the backup. The restored cluster must book each as it was, and move no money again. */
 public final class RestoredLegs implements Scenario {
     private static final String REDUCED = "{\"amount\": 600, \"fee\": 7, \"tax\": 33}";
-    private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "expired");
+    private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "swept", "expired");
     private static final long WEEK_MS = 7 * 86_400_000L;
 
     private final World world;
@@ -65,19 +65,23 @@ public final class RestoredLegs implements Scenario {
         // Its void is no sign that it was undone.
         expect(post("resent/legs/a/capture", REDUCED), "/legs/0/status", "captured");
         expect(post("resent/legs/c/capture", ""), "/legs/2/status", "captured");
-        // These were refused before. The first captures that they find were refunded.
+        // This was refused before. The capture that it finds was refunded.
         post("undone/legs/a/capture", "");
         expect(client.await("GET", "/v1/checkouts/undone?wait=9", ""), "/status", "compensated");
+        // The restored books show this one as untouched, so a job that sweeps up old holds would take all of it.
+        expect(post("swept/capture", ""), "/code", "captured_per_leg");
         // A new capture says nothing of the other legs.
         expect(post("half/legs/c/capture", ""), "/legs/2/status", "captured");
         for (String id : List.of("forgotten", "half")) {
             expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");
         }
         world.time().passMs(70_000);
-        for (String id : List.of("resent", "forgotten")) {
+        for (String id : List.of("resent", "forgotten", "swept")) {
             expect(post(id + "/legs/b/cancel", ""), "/legs/1/status", "canceled");
         }
-        expect(post("forgotten/legs/c/cancel", ""), "/legs/2/status", "canceled");
+        for (String id : List.of("forgotten", "swept")) {
+            expect(post(id + "/legs/c/cancel", ""), "/legs/2/status", "canceled");
+        }
         for (String id : HOLDS) {
             expect(client.await("GET", "/v1/checkouts/" + id + "?wait=9", ""), "/status", "completed");
             Violation.unless(
