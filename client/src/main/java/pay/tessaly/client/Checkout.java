@@ -1,12 +1,16 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * @param reason why it is being undone, once that is decided
  * @param holdExpiresAt when a manual checkout is voided unless it has been captured
+ * @param refunded by refunds that have succeeded or are pending
  */
 public record Checkout(
         String id,
@@ -16,7 +20,11 @@ public record Checkout(
         String shopper,
         String currency,
         List<Leg> legs,
-        @Nullable Instant holdExpiresAt) {
+        @Nullable Instant holdExpiresAt,
+        @Nullable String declineCode,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata) {
     public enum Status {
         PENDING,
         AUTHORIZED,
@@ -43,7 +51,10 @@ public record Checkout(
             long tax,
             String status,
             @Nullable Capture capture,
-            @Nullable String reason) {
+            @Nullable String reason,
+            @Nullable String declineCode,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack) {
         public boolean hasEnded() {
             return !status.equals("pending") && !status.equals("capturing");
         }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param paymentMethod the gateway's token, never a card number
  */
 public record Order(
-        String shopper, String currency, String paymentMethod, List<Leg> legs, Capture capture, long timeoutS) {
+        String shopper,
+        String currency,
+        String paymentMethod,
+        List<Leg> legs,
+        Capture capture,
+        long timeoutS,
+        @JsonInclude(Include.NON_EMPTY) Map<String, String> metadata) {
     public static final long DEFAULT_TIMEOUT_S = 900;
 
     /** One seller's part, in minor units. The amount includes the tax, and the seller earns it less fee and tax. */
@@ -47,20 +54,26 @@ public record Order(
 
     public Order {
         legs = List.copyOf(legs);
+        metadata = Map.copyOf(metadata);
     }
 
     public Order(String shopper, String currency, String paymentMethod, List<Leg> legs) {
-        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S);
+        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of());
     }
 
     /** The checkout stays authorized until it is captured or canceled. */
     public Order withManualCapture() {
-        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS);
+        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS, metadata);
     }
 
     /** The checkout is compensated if its captures aren't all confirmed by then. */
     public Order withTimeout(Duration timeout) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds());
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds(), metadata);
+    }
+
+    /** Your own labels: up to 20, with 2,048 bytes in all. */
+    public Order withMetadata(Map<String, String> labels) {
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, labels);
     }
 
     public String toJson() {

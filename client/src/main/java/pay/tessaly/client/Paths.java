@@ -20,6 +20,10 @@ public final class Paths {
         return path("/v1/checkouts/{}/refunds/{}", checkout, id);
     }
 
+    public static String fullRefund(String checkout, String id) {
+        return path("/v1/checkouts/{}/full-refunds/{}", checkout, id);
+    }
+
     public static String payout(String seller, String id) {
         return path("/v1/sellers/{}/payouts/{}", seller, id);
     }

@@ -1,8 +1,17 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** {@code fee} and {@code tax} are the parts of the amount that the platform gives back. */
+/**
+ * {@code fee} and {@code tax} are the parts of the amount that the platform gives back.
+ *
+ * @param reason why it failed
+ * @param refundReason why it was asked for
+ * @param key the name of the key that made it
+ */
 public record Refund(
         String id,
         Status status,
@@ -12,7 +21,11 @@ public record Refund(
         String seller,
         long amount,
         long fee,
-        long tax) {
+        long tax,
+        @Nullable String declineCode,
+        @Nullable String refundReason,
+        @Nullable String key,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata) {
     public enum Status {
         PENDING,
         SUCCEEDED,

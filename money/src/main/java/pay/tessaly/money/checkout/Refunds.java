@@ -79,7 +79,9 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
         }
         FullRefund made = new FullRefund(asked.seller(), context.nowMs(), asked.note(), ids);
         archive.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
-        restate(checkout.key(), context);
+        if (!ids.isEmpty()) {
+            restate(checkout.key(), context);
+        }
         return show(asked.checkout(), made);
     }
 
@@ -145,9 +147,13 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
     void restate(String id, Context context) {
         if (context.level().atLeast(FeatureLevel.V0_3)) {
             Checkout checkout = requireNonNull(checkouts.find(id));
-            checkout.restate(Returns.of(checkout, refundable));
+            Returns now = Returns.of(checkout, refundable);
+            if (now.equals(checkout.returns())) {
+                return;
+            }
+            checkout.restate(now);
             if (checkout.isFinal()) {
-                // Its first final record stays the only one that is an event, or that reconciliation books.
+                // Its first final record stays the only one that tells of its end, or that reconciliation books.
                 archive.append(Stored.RESTATED, id, checkout);
             } else {
                 checkouts.changed(checkout, context.effects());

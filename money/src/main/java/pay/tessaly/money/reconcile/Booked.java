@@ -28,16 +28,7 @@ public record Booked(Movement movement, String checkout, String seller) implemen
     /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */
     public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
         switch (item.kind()) {
-            case Stored.CHECKOUT -> {
-                Checkout checkout = Checkout.read(item.key(), item.value());
-                PerLeg legs = checkout.perLeg();
-                for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-                    // A leg that ended alone has a record of its own.
-                    if (legs == null || !legs.state(leg).hasEnded()) {
-                        forEachIn(checkout, leg, action);
-                    }
-                }
-            }
+            case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
             case Stored.ENDED_LEG -> {
                 EndedLeg ended = EndedLeg.read(item.key(), item.value());
                 forEachIn(ended.checkout(), ended.leg(), action);
@@ -70,10 +61,22 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         List<Booked> all = new ArrayList<>();
         if (item.kind() == Stored.PAYOUT) {
             forEachIn(transferIn(item), all::add);
+        } else if (item.kind() == Stored.RESTATED) {
+            forEachIn(Checkout.read(item.key(), item.value()), all::add);
         } else {
             forEachIn(item, all::add);
         }
         return all;
+    }
+
+    private static void forEachIn(Checkout checkout, Consumer<Booked> action) {
+        PerLeg legs = checkout.perLeg();
+        for (int leg = 0; leg < checkout.order().legCount(); leg++) {
+            // A leg that ended alone has a record of its own.
+            if (legs == null || !legs.state(leg).hasEnded()) {
+                forEachIn(checkout, leg, action);
+            }
+        }
     }
 
     private static void forEachIn(Checkout checkout, int leg, Consumer<Booked> action) {

@@ -23,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Subscribers implements Scenario {
     private static final JsonMapper JSON = new JsonMapper();
     private static final String SECRET = "whsec_c3Vic2NyaWJlcnM=";
+    private static final List<String> RETURNS = List.of("refunded", "charged_back");
     private static final String FEED = "/v1/events?limit=7&after=";
 
     private final World world;
@@ -82,6 +83,26 @@ public final class Subscribers implements Scenario {
         return reading ? "events are still being read" : trade.unfinished();
     }
 
+    /**
+     * A refund or a chargeback may be booked between the answer that shows a checkout completed and its record. Then the
+     * two may differ in their returned amounts and their version, and in nothing else.
+     */
+    private static boolean wasAmended(JsonNode shown, Set<JsonNode> outcomes) {
+        return outcomes.stream()
+                .filter(told -> told.path("id").equals(shown.path("id")) && (hasReturns(told) || hasReturns(shown)))
+                .anyMatch(told -> withoutReturns(told).equals(withoutReturns(shown)));
+    }
+
+    private static boolean hasReturns(JsonNode checkout) {
+        return RETURNS.stream().anyMatch(checkout::has);
+    }
+
+    private static JsonNode withoutReturns(JsonNode checkout) {
+        JsonNode plain = checkout.deepCopy().asObject().remove(RETURNS).without("version");
+        plain.path("legs").forEach(leg -> leg.asObject().remove(RETURNS));
+        return plain;
+    }
+
     @Override
     public void inspect() {
         followed.addAll(Trade.readAll(world, FEED, cursor, "events"));
@@ -92,7 +113,10 @@ public final class Subscribers implements Scenario {
                 followed.stream().map(event -> event.path("data")).collect(Collectors.toSet());
         trade.endings()
                 .values()
-                .forEach(ending -> Violation.unless(outcomes.contains(ending.body()), "no event tells of %s", ending));
+                .forEach(ending -> Violation.unless(
+                        outcomes.contains(ending.body()) || wasAmended(ending.body(), outcomes),
+                        "no event tells of %s",
+                        ending));
         Violation.unless(
                 world.time().passUntil(() -> received.size() + refused.size() >= followed.size(), 60_000),
                 "refused events hold others back: %d were taken and %d refused, of %d",

@@ -11,6 +11,7 @@ import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A client sees a checkout completed before its shard has committed that. Then the leader carries on, stalls or is
@@ -95,8 +96,12 @@ public final class EarlyCompletionCalls implements Scenario {
         ask("GET", "/v1/accounts/gateway:clearing?currency=USD", "", reply -> reply.number("debits") == 1500);
     }
 
+    /** The refund of 1 is the one change that may show. */
     private static boolean isSame(Reply reply, Reply seen) {
-        return reply.body().equals(seen.body());
+        ObjectNode refunded = seen.body().deepCopy().asObject();
+        refunded.put("version", seen.body().path("version").asInt() + 1).put("refunded", 1);
+        refunded.withObject("/legs/0").put("refunded", 1);
+        return reply.body().equals(seen.body()) || reply.body().equals(refunded);
     }
 
     private void ask(String method, String target, String json, Predicate<Reply> agrees) {

@@ -27,6 +27,7 @@ import pay.tessaly.simulation.payments.Rejections;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.script.CloseCalls;
+import pay.tessaly.simulation.support.StoriesAddUp;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -60,7 +61,7 @@ public final class Suites {
                     new Suite(
                             "restore",
                             time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(40_000),
-                            world -> List.of(new Faults(world), new Restores(world))),
+                            world -> List.of(new Faults(world), new Restores(world), new StoriesAddUp(world))),
                     12),
             new Listed(
                     new Suite(
@@ -188,7 +189,12 @@ public final class Suites {
     private static List<Scenario> reconcile(World world, Scenario... more) {
         Scenario subscribers = new Subscribers(world);
         return Stream.concat(
-                        Stream.of(new Faults(world), new Discrepancies(world), subscribers, new ReplicasAgree(world)),
+                        Stream.of(
+                                new Faults(world),
+                                new Discrepancies(world),
+                                subscribers,
+                                new ReplicasAgree(world),
+                                new StoriesAddUp(world)),
                         Stream.of(more))
                 .toList();
     }

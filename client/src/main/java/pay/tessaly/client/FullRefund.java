@@ -1,0 +1,10 @@
+package pay.tessaly.client;
+
+import java.util.List;
+
+/**
+ * A refund of all that remained. It has failed if any of its refunds has, and the others stand.
+ *
+ * @param refunds one for each leg that had money left
+ */
+public record FullRefund(String id, Refund.Status status, String checkout, long amount, List<Refund> refunds) {}
