@@ -60,14 +60,30 @@ final class Marketplace {
             cart.add(new Leg(id, SELLERS.get((first + left) % SELLERS.size()), time.between(100, 5000), payableAtMs()));
         }
         legs.addAll(cart);
+        boolean shipsApart = time.chance(0.3);
+        if (shipsApart) {
+            cart.forEach(leg -> later(time.between(1, 3000), () -> ship(leg)));
+        }
         finish(
                 "/v1/checkouts/" + id,
                 "?wait=5",
-                "{\"shopper\": \"u\", \"currency\": \"%s\", \"payment_method\": \"%s\", \"legs\": [%s]}"
+                "{\"shopper\": \"u\", \"currency\": \"%s\", \"payment_method\": \"%s\", \"capture\": \"%s\", \"legs\": [%s]}"
                         .formatted(
                                 time.chance(0.85) ? "USD" : "EUR",
                                 time.chance(0.25) ? time.any(AWKWARD_CARDS) : "tok_ok",
+                                shipsApart ? "manual" : "automatic",
                                 cart.stream().map(Leg::json).collect(joining(", "))));
+    }
+
+    /** Captures a leg, or a part of it, or drops it. */
+    private void ship(Leg leg) {
+        String json = time.chance(0.4) ? "{\"amount\": " + (1 + time.random().nextLong(leg.amount)) + '}' : "";
+        boolean drops = time.chance(0.2);
+        insist("POST", leg.path() + (drops ? "/cancel" : "/capture"), drops ? "" : json, reply -> {
+            if (reply.status() == 404) {
+                later(500, () -> ship(leg));
+            }
+        });
     }
 
     private long payableAtMs() {
@@ -119,17 +135,21 @@ final class Marketplace {
     private void finish(String path, String query, String json) {
         insist("PUT", path + query, json, reply -> {
             if (reply.status() == 202 || reply.status() == 404) {
-                open++;
-                time.afterMs(500, () -> {
-                    open--;
-                    finish(path, query, json);
-                });
+                later(500, () -> finish(path, query, json));
             } else {
                 Violation.unless(
                         reply.isSuccess() || reply.text("code").equals("too_many_open"),
                         "a request was refused: %s",
                         reply);
             }
+        });
+    }
+
+    private void later(long delayMs, Runnable call) {
+        open++;
+        time.afterMs(delayMs, () -> {
+            open--;
+            call.run();
         });
     }
 
