@@ -133,10 +133,11 @@ gauge() {
     awk -v name="tpay_$1" '$1 == name { sum += $2 } END { printf "%d", sum }'
 }
 
+# show_memory [GAUGE]
 show_memory() {
-  local jcmd
+  local jcmd waiting=${1:-parked_holds}
   jcmd=$(dirname "$(readlink "/proc/${pids[1]}/exe")")/jcmd
-  echo "$(gauge parked_holds) holds; n1 has" \
+  echo "$(gauge "$waiting") ${waiting/_/ }; n1 has" \
     "$("$jcmd" "${pids[1]}" GC.class_histogram | awk '$1 == "Total" { printf "%d", $3 / 2^20 }') MiB of live heap," \
     "$(($(ps -o rss= -p "${pids[1]}") / 1024)) MiB resident and $(du -sm "$folder/n1" | cut -f 1) MiB on disk"
 }

@@ -77,9 +77,11 @@ class EventsIT {
         market.await(
                 "/v1/webhooks",
                 list -> list.at("/webhooks/0/problem").asString("").startsWith("status 500"));
+        SmallCluster.await("the lag shows", () -> lagS() >= 1);
         market.crash(2);
         status.set(204);
         market.await("/v1/webhooks", list -> list.at("/webhooks/0/behind_bytes").asLong() == 0);
+        SmallCluster.await("the lag is gone", () -> lagS() == 0);
 
         List<String> feed = market.tpay(0, "events", "--after=" + cursor)
                 .lines()
@@ -101,6 +103,18 @@ class EventsIT {
         assertThat(market.tpay(0, "webhooks", "list")).contains(address).doesNotContain(secret);
         market.tpay(0, "webhooks", "remove", "shop");
         assertThat(market.get("/v1/webhooks").path("webhooks")).isEmpty();
+    }
+
+    /** On the shards that the first node leads. */
+    private double lagS() {
+        String series = "tpay_webhook_lag_seconds{webhook=\"shop\"} ";
+        return market.send("GET", "/metrics", "")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .findAny()
+                .orElse(Double.NaN);
     }
 
     @ParameterizedTest

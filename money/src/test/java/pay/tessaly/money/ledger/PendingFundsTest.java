@@ -111,6 +111,15 @@ class PendingFundsTest {
                 .isEmpty();
     }
 
+    @Test
+    void aShardTakesNoDeferredSaleBeforeItsUpgrade() {
+        Entry plain = new Entry(EntryKind.SALE, "s", "USD", LEG, "c", "", "op");
+        Entry deferred = new Entry(EntryKind.SALE, "t", "USD", LEG, "c", "", "op", Deferral.UNTIL_RELEASE);
+        assertThat(new LedgerCommand.Post(0, 0, List.of(plain)).since()).isEqualTo(FeatureLevel.V0_2);
+        assertThat(new LedgerCommand.Post(0, 0, List.of(plain, deferred)).since())
+                .isEqualTo(FeatureLevel.V0_3);
+    }
+
     private void releaseAt(long timeMs) {
         desk.nowMs = timeMs;
         while (desk.ledger().pending().nextDueMs() <= timeMs) {
