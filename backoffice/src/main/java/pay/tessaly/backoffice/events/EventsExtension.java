@@ -115,8 +115,12 @@ public final class EventsExtension implements StateMachineExtension {
         Dispatch(EventsExtension extension, Leader leader) {
             this.extension = extension;
             this.leader = leader;
-            stopMeasuring = extension.meters.watch(readings ->
-                    deliveries.forEach((name, delivery) -> readings.add(Metric.WEBHOOK_LAG, delivery.lagMs(), name)));
+            stopMeasuring = extension.meters.watch(readings -> deliveries
+                    .values()
+                    .forEach(delivery -> readings.add(
+                            Metric.WEBHOOK_LAG,
+                            delivery.lagMs(),
+                            delivery.webhook().id())));
         }
 
         @Override

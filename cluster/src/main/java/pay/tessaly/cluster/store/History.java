@@ -37,6 +37,7 @@ final class History implements Archive {
     private RecentKeys earlier = new RecentKeys(this::read);
 
     private long recentFrom;
+    private int uncountedKeys;
 
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
@@ -52,6 +53,7 @@ final class History implements Archive {
         Invariant.check(record.size() < HistoryFile.MAX_RECORD_BYTES / 2, "a record is small");
         if (!key.isEmpty()) {
             recent.put(key, position);
+            uncountedKeys++;
         }
         if (unwritten.getLast().bytes.checked(record).size() >= BLOCK_BYTES - USUAL_RECORD_BYTES) {
             flush();
@@ -138,6 +140,13 @@ final class History implements Archive {
             }
         }
         throw stored.misled(position);
+    }
+
+    /** How many keys it has been given since the last call. */
+    int takeKeyCount() {
+        int keys = uncountedKeys;
+        uncountedKeys = 0;
+        return keys;
     }
 
     /** The file has all records before this. */

@@ -22,6 +22,12 @@ public final class ShardStore {
      */
     private static final int CHECKPOINT_SEGMENTS = 7;
 
+    /**
+     * A history's keys stay in memory until its next checkpoint. A short command can add many, as when funds fall due, so
+     * the node's keys bring a checkpoint on as if each took this much log. A checkout takes more log than its keys count for.
+     */
+    private static final int LOG_BYTES_PER_KEY = 64;
+
     /** The share of ticks at which a checkpoint that is merely wanted is taken, so that shards take turns then too. */
     private static final double WANTED_CHANCE = 0.05;
 
@@ -42,6 +48,7 @@ public final class ShardStore {
     private @Nullable History history;
     private long walPosition;
     private long checkpointedEnd;
+    private long keysAtCheckpoint;
     private double segmentsAllowed;
     private int imageBytes;
     private boolean saving;
@@ -161,6 +168,7 @@ public final class ShardStore {
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
     public void tick(Encodable machine) {
         storage.lineages().put(shard, log.lineage());
+        storage.keys().addAndGet(requireNonNull(history).takeKeyCount());
         if (loss != null && !log.hasLost() && state.filledAssignment != 0) {
             storage.damage().countRepaired(loss);
             loss = null;
@@ -186,7 +194,9 @@ public final class ShardStore {
     }
 
     private boolean isCheckpointDue() {
-        return !saving && wal.segmentsSince(walPosition) >= segmentsAllowed;
+        double keySegments =
+                (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
+        return !saving && Math.max(wal.segmentsSince(walPosition), keySegments) >= segmentsAllowed;
     }
 
     private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
@@ -213,6 +223,7 @@ public final class ShardStore {
         saving = false;
         walPosition = position;
         checkpointedEnd = historyEnd;
+        keysAtCheckpoint = storage.keys().get();
         segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
     }
 

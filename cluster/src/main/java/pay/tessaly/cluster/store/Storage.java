@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
@@ -30,6 +31,7 @@ public final class Storage {
     private final long foundClusterId;
     private final Wal wal;
     private final DamageCounts damage = new DamageCounts();
+    private final AtomicLong keys = new AtomicLong();
     private final Map<Integer, Recovered> recovered = new ConcurrentHashMap<>();
     private final Map<Integer, Lineage> lineages = new ConcurrentHashMap<>();
 
@@ -65,6 +67,11 @@ public final class Storage {
         recovered.forEach(this::register);
         savedSummary = wal.summary();
         summaries.write(savedSummary);
+    }
+
+    /** Counts the keys that all of this node's histories have been given since it started. */
+    AtomicLong keys() {
+        return keys;
     }
 
     private void register(int shard, Recovered replica) {
