@@ -131,53 +131,76 @@ class FailingNodeIT {
     @Test
     @Order(2)
     void aNodeWithAFullDiskStepsAsideAndRecovers() throws Exception {
-        LocalNode node = cluster.node(3);
+        onSmallDisk(
+                2,
+                other -> onSmallDisk(3, data -> {
+                    refusesWhileMostDisksAreFull(other, data);
+                    stepsAsideAndRecovers(data);
+                }));
+    }
+
+    private interface DiskTrial {
+        void run(String dataFolder) throws Exception;
+    }
+
+    private void onSmallDisk(int number, DiskTrial trial) throws Exception {
+        LocalNode node = cluster.node(number);
         String data = node.data().toString();
         assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data), "may mount a small file system");
         try {
             node.process().kill();
             node.process().start();
-            cluster.awaitReady(3);
-
-            Tools.run("mount", "-o", "remount,size=32m", data);
-            AtomicInteger ids = new AtomicInteger();
-            SmallCluster.await("n3 is unready, and leads nothing", () -> {
-                String id = "early" + ids.incrementAndGet();
-                AdminClient.Answer answer = cluster.checkOut(1, id, "");
-                if (answer.status() == 429) {
-                    assertThat(answer.detail()).contains("disk is nearly full");
-                    assertThat(cluster.api(1).get("/v1/checkouts/" + id).status())
-                            .isEqualTo(404);
-                }
-                return cluster.api(3).get("/readyz").detail().contains("disk")
-                        && cluster.replicas(3).stream()
-                                .noneMatch(replica -> replica.path("leading").asBoolean());
-            });
-            for (int i = 0; i < 20; i++) {
-                assertThat(cluster.checkOut(1, "beside" + i, "").status() == 202)
-                        .as("accepted beside the full disk")
-                        .isTrue();
-            }
-
-            assertThat(succeeds("dd", "if=/dev/zero", "of=" + data + "/filler", "bs=4k"))
-                    .as("fits")
-                    .isFalse();
-            SmallCluster.await("the log is out of room", () -> {
-                cluster.checkOut(1, "late" + ids.incrementAndGet(), "");
-                return Files.readString(cluster.folder.resolve("n3.log")).contains("the disk is full");
-            });
-            cluster.complete(1, "on-the-other-two");
-
-            Tools.run("mount", "-o", "remount,size=1g", data);
-            cluster.complete(3, "with-room-again");
-            awaitLeadingAgain();
-            assertThat(cluster.processes.crashes()).isEmpty();
+            cluster.awaitReady(number);
+            trial.run(data);
         } finally {
             node.process().kill();
             Tools.run("umount", data);
             node.process().start();
         }
-        cluster.awaitReady(3);
+        cluster.awaitReady(number);
+    }
+
+    /** Neither steps aside while the trouble is shared, so a refusal is sure to come. */
+    private void refusesWhileMostDisksAreFull(String other, String data) throws Exception {
+        awaitLeadingAgain();
+        Tools.run("mount", "-o", "remount,size=256m", other);
+        Tools.run("mount", "-o", "remount,size=32m", data);
+        AtomicInteger ids = new AtomicInteger();
+        SmallCluster.await("new work is refused", () -> {
+            AdminClient.Answer answer = cluster.checkOut(1, "early" + ids.incrementAndGet(), "");
+            return answer.status() == 429 && answer.detail().contains("disk is nearly full");
+        });
+        assertThat(cluster.api(1).get("/v1/checkouts/early" + ids.get()).status())
+                .isEqualTo(404);
+        Tools.run("mount", "-o", "remount,size=1g", other);
+    }
+
+    private void stepsAsideAndRecovers(String data) throws Exception {
+        AtomicInteger ids = new AtomicInteger();
+        SmallCluster.await(
+                "n3 alone is unready, and leads nothing",
+                () -> cluster.api(3).get("/readyz").detail().contains("disk")
+                        && cluster.replicas(3).stream()
+                                .noneMatch(replica -> replica.path("leading").asBoolean()));
+        for (int i = 0; i < 20; i++) {
+            assertThat(cluster.checkOut(1, "beside" + i, "").status() == 202)
+                    .as("accepted beside the full disk")
+                    .isTrue();
+        }
+
+        assertThat(succeeds("dd", "if=/dev/zero", "of=" + data + "/filler", "bs=4k"))
+                .as("fits")
+                .isFalse();
+        SmallCluster.await("the log is out of room", () -> {
+            cluster.checkOut(1, "late" + ids.incrementAndGet(), "");
+            return Files.readString(cluster.folder.resolve("n3.log")).contains("the disk is full");
+        });
+        cluster.complete(1, "on-the-other-two");
+
+        Tools.run("mount", "-o", "remount,size=1g", data);
+        cluster.complete(3, "with-room-again");
+        awaitLeadingAgain();
+        assertThat(cluster.processes.crashes()).isEmpty();
     }
 
     @Test

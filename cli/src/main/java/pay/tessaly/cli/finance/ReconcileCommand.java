@@ -34,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "reconcile",
         description = {
-            "Print the gateway's and the ledger's totals, and the open breaks. Exits 0 only if the totals match and no break is open.",
+            "Print the gateway's and the ledger's totals, and the open breaks. Exits 0 only if the totals match, no break is open and no gateway is overdrawn.",
             "With a settlement file, also compare that with the journal."
         })
 public final class ReconcileCommand extends RemoteCommand implements Callable<Integer> {
@@ -125,18 +125,19 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         if (fileRows != null) {
             report.set("file", compare(fileRows));
         }
-        boolean clean = report.path("current").asBoolean()
+        boolean agree = report.path("current").asBoolean()
                 && report.path("totals_match").asBoolean()
                 && report.path("open_breaks").asLong() == 0
                 && report.path("breaks").isEmpty()
                 && report.at("/file/differences").isEmpty();
+        String overdrawn = GatewayPositions.overdrawn(report.path("feeds"));
+        boolean clean = agree && overdrawn.isEmpty();
         if (output.isJson()) {
-            output.object(report.put("reconciled", clean));
+            output.object(report.put("reconciled", clean).put("overdrawn", !overdrawn.isEmpty()));
         } else {
             print(report);
-            String overdrawn = GatewayPositions.overdrawn(report.path("feeds"));
             OUT.println((clean ? "Reconciled" : "NOT reconciled")
-                    + (overdrawn.isEmpty() ? "" : (clean ? ", but " : ", and ") + overdrawn)
+                    + (overdrawn.isEmpty() ? "" : (agree ? ": the records agree, but " : ", and ") + overdrawn)
                     + '.');
         }
         return clean ? 0 : 1;

@@ -7,15 +7,13 @@ import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
-import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** Sends requests again at the worst time after a restore. No answer may contradict what the gateway did. */
-public final class EarlyResends implements Scenario {
+public final class EarlyResends extends RestoreScenario {
     private static final String PAYOUT = "/v1/sellers/a/payouts/slow";
     private static final String RUN_PAYOUT = "/v1/sellers/b/payouts/run-monday";
     private static final String PENDING_PAYOUT = "/v1/sellers/d/payouts/run-monday";
@@ -27,26 +25,12 @@ public final class EarlyResends implements Scenario {
     private static final long RESEND_MS = 45_000;
     private static final long PATIENCE_MS = 150_000;
 
-    private final World world;
-    private final Client client;
-    private final Copier copier;
-
     public EarlyResends(World world) {
-        this.world = world;
-        client = world.client();
-        copier = new Copier(world);
+        super(world);
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
-        world.gateway().setWeather(Weather.INSTANT);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         submit("sale", "a", "");
         submit("refunded", "b", MANUAL);
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");

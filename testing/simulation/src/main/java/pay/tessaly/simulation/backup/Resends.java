@@ -4,10 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
@@ -15,30 +13,16 @@ import pay.tessaly.simulation.world.World;
  * Restores a backup while the gateway still has its keys, many of them spoiled by stored errors. Every checkout that is
  * sent again must be final within a minute, and neither a cancel nor a timeout may undo one that had completed.
  */
-public final class Resends implements Scenario {
+public final class Resends extends RestoreScenario {
     private static final int CHECKOUTS = 20;
     private static final long SETTLE_MS = 60_000;
 
-    private final World world;
-    private final Client client;
-    private final Copier copier;
-
     public Resends(World world) {
-        this.world = world;
-        client = world.client();
-        copier = new Copier(world);
+        super(world);
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
-        world.gateway().setWeather(Weather.INSTANT);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         for (String path : paths("done")) {
             submit(path, 2);
             Violation.unless(status(path + "?wait=3").equals("completed"), "%s didn't complete", path);

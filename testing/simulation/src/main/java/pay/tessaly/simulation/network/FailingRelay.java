@@ -40,6 +40,7 @@ public final class FailingRelay implements Scenario {
     private final Timeline time;
     private final List<Reply> replies = new ArrayList<>();
     private final Map<String, Long> relayedBy = new HashMap<>();
+    private long struckMessages;
     private boolean reading = true;
 
     public FailingRelay(World world, Failure failure) {
@@ -58,6 +59,7 @@ public final class FailingRelay implements Scenario {
         long failedUs = time.nowUs();
         world.wires().censorWith(fault);
         time.passMs(FAILOVER_MS);
+        Violation.unless(struckMessages > 0, "the fault dropped or delayed no message");
         long recoveredUs = time.nowUs();
         relayedBy.clear();
         world.wires().censorWith((from, to, packet) -> count(from, to, fault.cut(from, to, packet)));
@@ -91,6 +93,7 @@ public final class FailingRelay implements Scenario {
                                             : unreachable.contains(to) && tag(message) >= 0)
                             : to == relay && ASKS_FOR_RELAYING.contains(tag(message))));
             List<Message> held = struck.getOrDefault(true, List.of());
+            struckMessages += held.size();
             if (held.isEmpty()) {
                 return packet;
             } else if (failure == Failure.SLOW) {

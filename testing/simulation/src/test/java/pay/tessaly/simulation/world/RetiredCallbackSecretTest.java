@@ -59,7 +59,7 @@ class RetiredCallbackSecretTest {
         rotate(0);
         world.machine("n2").start();
         List<Integer> statuses = new ArrayList<>();
-        long deadlineMs = time.nowMs() + 5000;
+        long deadlineMs = time.nowMs() + 3000;
         while (time.nowMs() < deadlineMs && !statuses.contains(401)) {
             statuses.add(callBack("n2", RETIRED));
         }
