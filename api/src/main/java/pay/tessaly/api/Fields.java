@@ -102,6 +102,10 @@ public final class Fields {
         throw invalid(name, "must be a whole number from " + min + " to " + max);
     }
 
+    public Fields object(String name, Set<String> known) {
+        return new Fields(object.path(name), prefix + name + '.', known);
+    }
+
     public List<Fields> objects(String name, int max, Set<String> known) {
         JsonNode array = object.path(name);
         if (!array.isArray() || array.isEmpty() || array.size() > max) {

@@ -33,7 +33,7 @@ public final class Views {
     public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {
         Order order = checkout.order();
         String status = switch (checkout.phase()) {
-            case AUTHORIZING -> "pending";
+            case AUTHORIZING -> checkout.awaitsShopper() ? "requires_action" : "pending";
             case HELD, CAPTURING, POSTING, RELEASING -> "authorized";
             case COMPLETED -> "completed";
             case UNDOING -> "compensating";
@@ -63,8 +63,9 @@ public final class Views {
         }
         NoteViews.checkout(checkout, json);
         if (checkout.awaitsCaptureRequest()) {
-            json.writeStringProperty("hold_expires_at", Json.time(checkout.dueMs()));
+            json.writeStringProperty("hold_expires_at", Json.time(checkout.timesOutAtMs()));
         }
+        ThreeDSecureJson.write(checkout, json);
         if (checkout.isFinal()) {
             json.writeStringProperty("finished_at", Json.time(checkout.changedAtMs()));
         }

@@ -24,7 +24,8 @@ enum Cause {
     GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
     GATEWAY_CALL("A call to the gateway is under way, and its answer isn't overdue yet."),
     LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
-    CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout.");
+    CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout."),
+    SHOPPER("The shopper has yet to finish 3-D Secure. If they don't in time, the authorization is voided.");
 
     private final String explanation;
 

@@ -8,6 +8,7 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
@@ -24,7 +25,11 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         Views.checkoutFor(exchange.key()).accept(checkout, json);
         json.writeNumberProperty("total", checkout.order().total());
         if (!checkout.isFinal()) {
-            Cause.of(inspection.calls(), checkout.isIdle() ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
+            Cause.of(
+                            inspection.calls(),
+                            checkout.awaitsShopper()
+                                    ? Cause.SHOPPER
+                                    : checkout.isIdle() ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
                     .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
         }
     }
@@ -38,8 +43,10 @@ record TimelineView(Exchange exchange, Inspection inspection) {
                         exchange.placement()
                                 .owner(ShardKinds.CHECKOUT, checkout.key())
                                 .id());
+        Challenge challenge = checkout.challenge();
         if (checkout.dueMs() != Long.MAX_VALUE) {
-            json.writeStringProperty("times_out_at", Json.time(checkout.dueMs()));
+            json.writeStringProperty(
+                    "times_out_at", Json.time(challenge == null ? checkout.dueMs() : challenge.expiresAtMs()));
         }
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();

@@ -10,6 +10,7 @@ import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Refund;
@@ -52,6 +53,11 @@ public final class EventViews {
                         key,
                         json -> showCheckout.accept(
                                 ended.checkout(), json.writeStringProperty("seller", ended.seller())));
+            }
+            case Stored.CHALLENGE_STEP -> {
+                Checkout checkout = Checkout.read(Challenges.checkoutOf(key), in);
+                yield new Event.View(
+                        "checkout." + Challenges.stepOf(key), key, json -> showCheckout.accept(checkout, json));
             }
             case Stored.REFUND -> {
                 Refund refund = Refund.read(key, in);

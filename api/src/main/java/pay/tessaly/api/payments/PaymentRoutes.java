@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -21,8 +22,15 @@ import pay.tessaly.money.saga.Saga;
 
 /** Checkouts, refunds and payouts. */
 public final class PaymentRoutes {
-    private static final Set<String> ORDER_FIELDS =
-            Set.of("shopper", "currency", "payment_method", "legs", "timeout_s", "capture", "metadata");
+    private static final Set<String> ORDER_FIELDS = Set.of(
+            "shopper",
+            "currency",
+            "payment_method",
+            "legs",
+            "timeout_s",
+            "capture",
+            "metadata",
+            ThreeDSecureJson.FIELD);
     private static final Set<String> LEG_FIELDS =
             Set.of("seller", "amount", "fee", "tax", PayableFields.AT, PayableFields.ON_RELEASE);
     private static final String CHECKOUT = "/v1/checkouts/{id}";
@@ -45,6 +53,13 @@ public final class PaymentRoutes {
                         CHECKOUT + "/capture",
                         Access.CHECKOUT,
                         exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
+                new Route(
+                        "POST",
+                        CHECKOUT + "/resume",
+                        Access.CHECKOUT,
+                        exchange -> checkout(exchange)
+                                .write(new CheckoutCommand.Resume(
+                                        exchange.target().segment(3)))),
                 new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent)),
                 new Route(
                         "GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
@@ -61,7 +76,12 @@ public final class PaymentRoutes {
     private static void submit(Exchange exchange) {
         SagaCall<Checkout> call = checkout(exchange);
         call.requireRoom();
-        Order order = order(exchange, exchange.body(ORDER_FIELDS));
+        Fields body = exchange.body(ORDER_FIELDS);
+        Order order = order(exchange, body);
+        if (body.has(ThreeDSecureJson.FIELD)) {
+            order = order.with(ThreeDSecureJson.read(body));
+            call.stopAtChallenge();
+        }
         exchange.requireLevel(order.since());
         call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order));
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -41,6 +42,8 @@ final class SagaCall<S extends Saga> {
     /** If the call is about one leg, its wait and its status code go by that. */
     private Query.@Nullable AwaitLeg leg;
 
+    private boolean stopsAtChallenge;
+
     /** Null until the wait begins. */
     private @Nullable S latest;
 
@@ -59,11 +62,13 @@ final class SagaCall<S extends Saga> {
         until = switch (exchange.target().parameter("until")) {
             case null -> Query.Until.FINAL;
             case "final" -> Query.Until.FINAL;
-            case "authorized" ->
-                shard.kind().equals(ShardKinds.CHECKOUT) && !Saga.hasOwner(key)
-                        ? Query.Until.AUTHORIZED
-                        : Query.Until.FINAL;
-            default -> throw Problem.invalid("until", "must be authorized or final");
+            case "authorized" -> forCheckout(Query.Until.AUTHORIZED);
+            case "action" ->
+                forCheckout(
+                        exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
+                                ? Query.Until.ACTION
+                                : Query.Until.AUTHORIZED);
+            default -> throw Problem.invalid("until", "must be action, authorized or final");
         };
     }
 
@@ -79,6 +84,19 @@ final class SagaCall<S extends Saga> {
             throw Problem.invalid("wait", "must be a number of seconds from 0 to " + MAX_WAIT_S);
         }
         return wait == null ? NO_WAIT : exchange.reactor().loop().nowMs() + (long) (Double.parseDouble(wait) * 1000);
+    }
+
+    private Query.Until forCheckout(Query.Until asked) {
+        return shard.kind().equals(ShardKinds.CHECKOUT) && !Saga.hasOwner(key) ? asked : Query.Until.FINAL;
+    }
+
+    /** The shopper can't act until this call has answered, so its wait ends at a challenge too. */
+    void stopAtChallenge() {
+        stopsAtChallenge = true;
+    }
+
+    private Query.Until until(S saga) {
+        return stopsAtChallenge && !Query.Until.AUTHORIZED.test(saga) ? Query.Until.ACTION : until;
     }
 
     void requireRoom() {
@@ -114,7 +132,7 @@ final class SagaCall<S extends Saga> {
     private void awaitFrom(S saga) {
         Reactor reactor = exchange.reactor();
         if (deadlineMs == NO_WAIT
-                || (leg == null ? until : leg).test(saga)
+                || (leg == null ? until(saga) : leg).test(saga)
                 || reactor.loop().nowMs() >= deadlineMs) {
             show(saga);
             return;
@@ -131,7 +149,7 @@ final class SagaCall<S extends Saga> {
                 .read(
                         shard.id(),
                         leg == null
-                                ? new Query.Find(key, until, holdMs)
+                                ? new Query.Find(key, until(saga), holdMs)
                                 : new Query.AwaitLeg(key, leg.seller(), holdMs),
                         holdMs,
                         answer -> exchange.run(() -> {

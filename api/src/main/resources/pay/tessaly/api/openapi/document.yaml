@@ -40,8 +40,8 @@ components:
     until:
       name: until
       in: query
-      description: With `authorized`, the wait ends once the checkout has left `pending`.
-      schema: {type: string, enum: [final, authorized]}
+      description: With `authorized`, the wait ends once the authorization is decided. With `action`, it also ends when the shopper must act, as a create's always does.
+      schema: {type: string, enum: [final, authorized, action]}
     currency: {name: currency, in: query, required: true, schema: {$ref: Currency}}
     after: {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}

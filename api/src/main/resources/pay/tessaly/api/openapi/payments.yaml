@@ -18,6 +18,12 @@ calls:
     description: It can be repeated. A first capture after compensation is decided gets 409.
     query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
+  POST /v1/checkouts/{id}/resume:
+    operationId: resumeCheckout
+    summary: Say that the shopper is back from 3-D Secure
+    description: The gateway is asked at once how the challenge went. It is safe at any time, and only saves waiting.
+    query: [wait, until]
+    answers: {200: Checkout, 202: Checkout}
   POST /v1/checkouts/{id}/cancel:
     operationId: cancelCheckout
     summary: Undo a checkout
@@ -68,8 +74,29 @@ schemas:
       payment_method: {type: string, minLength: 1, maxLength: 255, description: "The gateway's token, never a card number."}
       legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: OrderLeg}}
       timeout_s: {type: integer, minimum: 1, default: 900, description: It is undone if not captured by then.}
+      three_d_secure: {$ref: ThreeDSecure}
       capture: {$ref: Capture}
       metadata: {$ref: Metadata}
+  ThreeDSecure:
+    type: object
+    description: Lets the gateway challenge the shopper. Without it, a card that needs a challenge is declined.
+    required: [return_url]
+    properties:
+      return_url: {type: string, maxLength: 2048, description: Where the shopper is sent after the challenge.}
+      timeout_s:
+        type: integer
+        minimum: 1
+        maximum: 3600
+        default: 600
+        description: How long the shopper has. The order's own `timeout_s` starts again when they pass.
+  ShopperAction:
+    type: object
+    description: What the shopper must do, while the status is `requires_action`.
+    required: [type, url, expires_at]
+    properties:
+      type: {type: string, examples: [redirect]}
+      url: {type: string}
+      expires_at: {$ref: Time}
   OrderLeg:
     type: object
     description: One for each seller. The amount includes the tax, and the seller earns it less fee and tax.
@@ -83,7 +110,7 @@ schemas:
       payable_on_release: {type: boolean, description: "The seller's share is pending until it is released."}
   CheckoutStatus:
     type: string
-    enum: [pending, authorized, completed, compensating, compensated]
+    enum: [pending, requires_action, authorized, completed, compensating, compensated]
     description: Final are `completed` (captured and posted) and `compensated` (no money is held or taken).
   Checkout:
     type: object
@@ -105,6 +132,8 @@ schemas:
       per_leg: {type: boolean, description: True once a leg was captured or canceled alone. It completes if any leg is captured.}
       legs: {type: array, items: {$ref: Leg}}
       created_at: {$ref: Time}
+      three_d_secure: {$ref: ThreeDSecure}
+      action: {$ref: ShopperAction}
       hold_expires_at:
         type: string
         format: date-time

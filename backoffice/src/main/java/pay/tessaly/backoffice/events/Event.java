@@ -17,6 +17,8 @@ import tools.jackson.core.JsonGenerator;
 /** One outcome, as its record in the archive. */
 public record Event(int kind, String key, byte[] value) implements Encodable {
     public static final List<String> TYPES = List.of(
+            "checkout.requires_action",
+            "checkout.authenticated",
             "checkout.completed",
             "checkout.compensated",
             "leg.captured",
@@ -56,6 +58,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
+            case Stored.CHALLENGE_STEP -> true;
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

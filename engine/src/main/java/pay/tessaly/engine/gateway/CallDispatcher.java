@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
@@ -15,6 +16,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -44,6 +46,7 @@ public final class CallDispatcher {
 
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
+    private ObjLongConsumer<Outcome> onStrayAuthorization = (_, _) -> {};
     private boolean ended;
 
     public CallDispatcher(
@@ -196,6 +199,9 @@ public final class CallDispatcher {
     public void calledBack(Outcome outcome, long fingerprint) {
         InFlightCall inFlightCall = find(outcome.ref());
         if (inFlightCall == null) {
+            if (outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION) {
+                onStrayAuthorization.accept(outcome, fingerprint);
+            }
             return;
         }
         if (inFlightCall.isOwn(outcome.operation(), fingerprint)) {
@@ -216,12 +222,24 @@ public final class CallDispatcher {
         }
     }
 
-    private void commit(Command command) {
+    void commit(Command command) {
         if (ended) {
             toNextLeader.accept(command);
         } else {
             leader.propose(command);
         }
+    }
+
+    /** An authorization's call ends when this commits. Like a decision, it is passed on after the term as leader. */
+    void challenged(InFlightCall inFlightCall, GatewayResult.Pending pending) {
+        if (ended || !inFlightCall.isOver()) {
+            commit(new CheckoutCommand.Challenged(inFlightCall.ref(), pending.operation(), pending.actionUrl()));
+        }
+    }
+
+    /** Takes the callbacks about authorizations that have no open call. */
+    void onStrayAuthorization(ObjLongConsumer<Outcome> listener) {
+        onStrayAuthorization = listener;
     }
 
     public void end() {

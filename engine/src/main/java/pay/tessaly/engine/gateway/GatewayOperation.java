@@ -19,11 +19,15 @@ public record GatewayOperation(
         String currency,
         long amount,
         String parent,
-        String declineCode) {
+        String declineCode,
+        String actionUrl) {
     private static final int MAX_ID_CHARS = 32;
 
     /** A code is stored for ever and shown to clients, so anything else that a gateway puts there is dropped. */
     private static final Pattern DECLINE_CODE = Pattern.compile("[ -~]{1,64}");
+
+    /** A shop sends its shopper there, so no other scheme is passed on. */
+    private static final Pattern ACTION_URL = Pattern.compile("(?=.{1,2048}$)https?://[!-~]+");
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
@@ -41,6 +45,7 @@ public record GatewayOperation(
         long amount = -1;
         String parent = "";
         String declineCode = "";
+        String actionUrl = "";
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
@@ -52,10 +57,12 @@ public record GatewayOperation(
                 case "amount" -> amount = parser.getValueAsLong(-1);
                 case "parent" -> parent = parser.getValueAsString("");
                 case "decline_code" -> declineCode = declineCode(parser);
+                case "action_url" -> actionUrl = parser.getValueAsString("");
                 default -> parser.skipChildren();
             }
         }
-        return new GatewayOperation(checkedId(id), type, reference, status, currency, amount, parent, declineCode);
+        return new GatewayOperation(
+                checkedId(id), type, reference, status, currency, amount, parent, declineCode, actionUrl);
     }
 
     private static String declineCode(JsonParser parser) {
@@ -131,6 +138,8 @@ public record GatewayOperation(
         return switch (status) {
             case "succeeded" -> new GatewayResult.Decided(true, id);
             case "declined" -> new GatewayResult.Decided(false, id, declineCode);
+            case "requires_action" ->
+                new GatewayResult.Pending(id, ACTION_URL.matcher(actionUrl).matches() ? actionUrl : "");
             default -> new GatewayResult.Pending(id);
         };
     }

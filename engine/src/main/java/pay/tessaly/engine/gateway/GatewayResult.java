@@ -17,7 +17,12 @@ public sealed interface GatewayResult {
         }
     }
 
-    record Pending(String operation) implements GatewayResult {}
+    /** @param actionUrl where an authorization waits for its shopper, or empty */
+    record Pending(String operation, String actionUrl) implements GatewayResult {
+        public Pending(String operation) {
+            this(operation, "");
+        }
+    }
 
     /**
      * The gateway is over its capacity, and this request had no effect.

@@ -108,6 +108,7 @@ public final class HttpGateway implements Gateway {
         if (ref.kind() != OperationRef.Kind.VOID) {
             json.writeNumberProperty("amount", call.amount());
         }
+        Json.optional(json, "return_url", call.returnUrl());
         switch (ref.kind()) {
             case AUTHORIZATION ->
                 label(

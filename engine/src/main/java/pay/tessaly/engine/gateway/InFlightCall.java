@@ -203,7 +203,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         activity = Activity.SAVING;
         switch (gatewayResult) {
             case GatewayResult.Decided decided -> onDecided(decided, answered);
-            case GatewayResult.Pending(String operation) -> onPending(operation);
+            case GatewayResult.Pending waiting
+            when !waiting.actionUrl().isEmpty() && !call().returnUrl().isEmpty() ->
+                dispatcher.challenged(this, waiting);
+            case GatewayResult.Pending(String operation, String _) -> onPending(operation);
             case GatewayResult.Throttled _, GatewayResult.Nothing _ -> onNoOperation(gatewayResult, answered);
         }
     }

@@ -61,6 +61,8 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
             then.accept(new Report(Status.NO_SUCH_CALL, 0, ""));
         } else if (ref.attempt() != 0 && ref.attempt() < step.attempt()) {
             then.accept(new Report(Status.REPLACED, ref.attempt(), ""));
+        } else if (step.isOpen() && saga.isIdle()) {
+            then.accept(new Report(Status.PENDING_AT_GATEWAY, step.attempt(), ""));
         } else if (!step.isOpen()) {
             then.accept(new Report(
                     step.hasSucceeded() ? Status.SUCCEEDED : Status.DECLINED, step.attempt(), step.operation()));

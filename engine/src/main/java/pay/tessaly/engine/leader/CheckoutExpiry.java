@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.gateway.WaitingShoppers;
+import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -38,6 +40,7 @@ final class CheckoutExpiry {
     private final Loop loop;
     private final Leader leader;
     private final Orchestrator orchestrator;
+    private final WaitingShoppers shoppers;
     private final Predicate<String> mustWait;
     private final IntUnaryOperator takeSpareCalls;
     private final Set<String> expired = new LinkedHashSet<>();
@@ -58,21 +61,33 @@ final class CheckoutExpiry {
             Loop loop,
             Leader leader,
             Orchestrator orchestrator,
+            WaitingShoppers shoppers,
             Predicate<String> mustWait,
             IntUnaryOperator takeSpareCalls) {
         this.loop = loop;
         this.leader = leader;
         this.orchestrator = orchestrator;
+        this.shoppers = shoppers;
         this.mustWait = mustWait;
         this.takeSpareCalls = takeSpareCalls;
     }
 
     void changed(Checkout checkout) {
         if (checkout.isIdle() && hasExpired(checkout)) {
-            expired.add(checkout.key());
+            fellDue(checkout);
         } else if (checkout.isFinal() && !(expired.isEmpty() && voiding.isEmpty())) {
             expired.remove(checkout.key());
             voiding.remove(checkout.key());
+        }
+    }
+
+    /** One whose shopper still has time is only asked about. */
+    private void fellDue(Checkout idle) {
+        Challenge challenge = idle.challenge();
+        if (challenge == null || challenge.hasExpired(loop.wallMs())) {
+            expired.add(idle.key());
+        } else {
+            shoppers.lookAt(idle.key());
         }
     }
 
@@ -109,8 +124,8 @@ final class CheckoutExpiry {
 
     private void scanMemory() {
         for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
-            if (isIdle(id)) {
-                expired.add(id);
+            if (orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle()) {
+                fellDue(checkout);
             } else if (!mustWait.test(id)) {
                 expire(id);
             }
@@ -139,7 +154,7 @@ final class CheckoutExpiry {
 
     private void step() {
         boolean mayWake = orchestrator.parkedHolds().nextDueMs() <= loop.wallMs()
-                && expired.size() + voiding.size() < MAX_EXPIRING;
+                && expired.size() + voiding.size() + shoppers.dueCount() < MAX_EXPIRING;
         stepping = (mayWake || !unparked.isEmpty()) && leader.backlogMs() <= MAX_BACKLOG_MS;
         if (!stepping) {
             return;

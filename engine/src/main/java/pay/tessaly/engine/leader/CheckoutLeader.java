@@ -11,6 +11,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.SpareHolds;
+import pay.tessaly.engine.gateway.WaitingShoppers;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
@@ -42,6 +43,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     private final Inspector inspector;
     private final EarlyCaptures earlyCaptures;
     private final SpareHolds spareHolds;
+    private final WaitingShoppers shoppers;
     private final CheckoutExpiry expiry;
     private final StepSampler steps;
     private final Runnable stopMeasuring;
@@ -57,8 +59,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         spareHolds = new SpareHolds(orchestrator, dispatcher);
         completions = new EarlyCompletions(context.reactor().loop(), orchestrator, this::completedEarly);
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
+        shoppers = WaitingShoppers.attach(orchestrator, dispatcher, this::isBeingLookedUp);
         expiry = new CheckoutExpiry(
-                context.reactor().loop(), leader, orchestrator, this::isBeingLookedUp, admission::takeSpare);
+                context.reactor().loop(), leader, orchestrator, shoppers, this::isBeingLookedUp, admission::takeSpare);
         steps = new StepSampler(
                 context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.scheduler().meters().watch(this::measure);
@@ -126,6 +129,10 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
                 dispatcher.gather(outcome) ? Answer.ok(Verdict.OK::writeReply) : null;
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) -> screenSignal(id, action);
             case CheckoutCommand.CaptureLeg leg -> screenLeg(leg.id(), leg.seller(), true);
+            case CheckoutCommand.Resume(String id) -> {
+                shoppers.shopperReturned(id);
+                yield completions.isUnconfirmed(id) ? EarlyCompletions.UNCONFIRMED : null;
+            }
             case CheckoutCommand.CancelLeg leg -> screenLeg(leg.id(), leg.seller(), false);
             default -> null;
         };

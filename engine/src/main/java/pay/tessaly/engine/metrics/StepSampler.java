@@ -34,7 +34,8 @@ public final class StepSampler {
 
     public void changed(Checkout checkout) {
         if (isSampled(checkout.key())) {
-            reached(checkout.key(), checkout.order().manualCapture() ? Checkout.Phase.HELD : checkout.phase());
+            boolean waits = checkout.order().manualCapture() || checkout.awaitsShopper();
+            reached(checkout.key(), waits ? Checkout.Phase.HELD : checkout.phase());
         }
     }
 

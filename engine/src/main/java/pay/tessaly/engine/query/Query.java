@@ -21,7 +21,9 @@ public sealed interface Query extends Encodable {
     enum Until implements Predicate<Saga> {
         NOW,
         AUTHORIZED,
-        FINAL;
+        FINAL,
+        /** Authorized, or waiting for its shopper. Release 0.2 lacks it. */
+        ACTION;
 
         static final List<Until> ALL = List.of(values());
 
@@ -31,6 +33,7 @@ public sealed interface Query extends Encodable {
                 case NOW -> true;
                 case AUTHORIZED ->
                     !(saga instanceof Checkout checkout) || checkout.phase() != Checkout.Phase.AUTHORIZING;
+                case ACTION -> AUTHORIZED.test(saga) || (saga instanceof Checkout checkout && checkout.awaitsShopper());
                 case FINAL -> saga.isFinal();
             };
         }

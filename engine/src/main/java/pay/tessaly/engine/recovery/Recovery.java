@@ -209,6 +209,9 @@ public final class Recovery {
                 && searchingForCaptures.add(checkout.key())) {
             searchForCaptures(checkout.key(), checkout.waitingLegs(), true);
         }
+        if (checkout.awaitsShopper() && searchingForCaptures.add(checkout.key())) {
+            searchForCaptures(checkout.key(), checkout.order().legs(), true);
+        }
         return checkout.phase().isUndecided();
     }
 
@@ -254,6 +257,9 @@ public final class Recovery {
 
     /** @param terms null if the whole checkout was captured. If its legs end alone by now, only the second command counts */
     private void askAgain(OperationRef capture, @Nullable LegTerms terms) {
+        if (dispatcher.level().atLeast(FeatureLevel.V0_3)) {
+            leader.propose(new CheckoutCommand.PassedBeforeRestore(capture.owner()));
+        }
         if (terms == null) {
             leader.propose(new CheckoutCommand.Signal(capture.owner(), CheckoutCommand.Action.CAPTURE));
         }

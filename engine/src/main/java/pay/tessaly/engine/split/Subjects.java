@@ -17,6 +17,9 @@ public final class Subjects {
             case CheckoutCommand.Signal signal -> signal.id();
             case CheckoutCommand.CaptureLeg leg -> leg.id();
             case CheckoutCommand.CancelLeg leg -> leg.id();
+            case CheckoutCommand.Challenged asked -> asked.ref().owner();
+            case CheckoutCommand.Resume resume -> resume.id();
+            case CheckoutCommand.PassedBeforeRestore passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();
             case CheckoutCommand.EndHoldWatch watch -> watch.id();
             case CheckoutCommand.AskRefund refund -> refund.checkout();

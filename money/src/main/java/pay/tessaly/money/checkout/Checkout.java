@@ -38,6 +38,7 @@ public final class Checkout implements Saga {
     private static final int CAPTURE_ASKED = 1;
     private static final int CAPTURES_IN_DOUBT = 2;
     private static final int PER_LEG = 4;
+    private static final int HAS_CHALLENGE = 64;
     private static final int HAS_RETURNS = 256;
 
     public enum Phase {
@@ -127,7 +128,12 @@ public final class Checkout implements Saga {
     }
 
     Verdict expire(Context context) {
-        if (context.nowMs() >= dueMs()) {
+        if (context.nowMs() < dueMs()) {
+            return Verdict.OK;
+        }
+        if (steps.challenge != null && !steps.challenge.hasExpired(context.nowMs())) {
+            steps.challenge = steps.challenge.lookedAt(context.nowMs());
+        } else {
             if (phase == Phase.HELD && steps.perLeg != null) {
                 steps.perLeg.expire(context);
             } else {
@@ -136,6 +142,29 @@ public final class Checkout implements Saga {
             advance(context);
         }
         return Verdict.OK;
+    }
+
+    void await(Challenge challenge, Context context) {
+        steps.challenge = challenge;
+        advance(context);
+    }
+
+    /** The time that its shopper took doesn't count against its timeout. */
+    void endWait(Outcome authorization, Context context) {
+        steps.challenge = null;
+        if (!order.manualCapture() || captureAsked) {
+            deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
+        }
+        settle(authorization, context);
+    }
+
+    /** Null unless it {@link #awaitsShopper}. */
+    public @Nullable Challenge challenge() {
+        return steps.challenge;
+    }
+
+    public boolean awaitsShopper() {
+        return steps.challenge != null;
     }
 
     boolean settle(Outcome outcome, Context context) {
@@ -262,6 +291,7 @@ public final class Checkout implements Saga {
     public boolean mayCaptureEarly(FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_3)
                 && !order.manualCapture()
+                && order.threeDSecure() == null
                 && steps.authorization().attempt() == 1;
     }
 
@@ -342,6 +372,7 @@ public final class Checkout implements Saga {
      * that may have left early are looked for only after the void, when no more can be made.
      */
     private Phase undo(Context context) {
+        steps.abandonChallenge(context);
         if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
@@ -373,10 +404,15 @@ public final class Checkout implements Saga {
 
     @Override
     public long dueMs() {
+        return steps.challenge == null ? timesOutAtMs() : steps.challenge.dueMs();
+    }
+
+    /** Leaves out any wait for its shopper. */
+    public long timesOutAtMs() {
         return phase.isUndecided() && (phase != Phase.HELD || awaitsCaptureRequest()) ? deadlineMs : Long.MAX_VALUE;
     }
 
-    /** Whether it is a manual checkout whose hold ends at {@link #dueMs} unless its client calls. */
+    /** Whether it is a manual checkout whose hold ends at {@link #timesOutAtMs} unless its client calls. */
     public boolean awaitsCaptureRequest() {
         return order.manualCapture()
                 && !captureAsked
@@ -387,7 +423,7 @@ public final class Checkout implements Saga {
     /** Every other phase has a call or an entry under way. */
     @Override
     public boolean isIdle() {
-        return phase == Phase.HELD && unposted == 0 && !steps.anyOpen();
+        return awaitsShopper() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());
     }
 
     @Override
@@ -459,11 +495,15 @@ public final class Checkout implements Saga {
                 .number((captureAsked ? CAPTURE_ASKED : 0)
                         | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
                         | (steps.perLeg == null ? 0 : PER_LEG)
+                        | (steps.challenge == null ? 0 : HAS_CHALLENGE)
                         | (returns.isEmpty() ? 0 : HAS_RETURNS))
                 .number(unposted);
         out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
         if (steps.perLeg != null) {
             steps.perLeg.write(out);
+        }
+        if (steps.challenge != null) {
+            steps.challenge.write(out);
         }
         if (!returns.isEmpty()) {
             returns.write(out);
@@ -483,6 +523,7 @@ public final class Checkout implements Saga {
         checkout.deadlineMs = checkout.createdAtMs + in.number();
         checkout.changedAtMs = checkout.createdAtMs + in.number();
         checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
+        checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
         checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
         return checkout;
     }

@@ -25,6 +25,9 @@ public sealed interface CheckoutCommand extends Command {
     int CAPTURE_LEG = 30;
     int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
+    int CHALLENGED = 70;
+    int RESUME = 71;
+    int PASSED_BEFORE_RESTORE = 72;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -120,6 +123,46 @@ public sealed interface CheckoutCommand extends Command {
         @Override
         public void write(Encoder out) {
             out.number(CANCEL_LEG).text(id).text(seller);
+        }
+    }
+
+    /** The gateway has made the authorization, and waits for its shopper at this URL. */
+    record Challenged(OperationRef ref, String operation, String url) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            ref.write(out.number(CHALLENGED));
+            out.text(operation).text(url);
+        }
+    }
+
+    /** The shopper is back. It changes nothing, since only the gateway knows how that went, but the leader asks at once. */
+    record Resume(String id) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(RESUME).text(id);
+        }
+    }
+
+    /** The gateway has a capture of a checkout that waited for its shopper in the backup. */
+    record PassedBeforeRestore(String id) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(PASSED_BEFORE_RESTORE).text(id);
         }
     }
 
@@ -246,6 +289,9 @@ public sealed interface CheckoutCommand extends Command {
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
+            case CHALLENGED -> new Challenged(OperationRef.read(in), in.text(), in.text());
+            case RESUME -> new Resume(in.text());
+            case PASSED_BEFORE_RESTORE -> new PassedBeforeRestore(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);

@@ -12,6 +12,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Step;
 
 /** The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold. */
@@ -27,6 +28,10 @@ public final class CheckoutSteps implements Encodable {
 
     /** The checkout's, kept here because the calls that undo it carry it. */
     Checkout.Reason reason = Checkout.Reason.NONE;
+
+    /** While there is one, the authorization is open but has no call. */
+    @Nullable
+    Challenge challenge;
 
     /** The checkout's too, since it has the captures' amounts. The checkout stores both. */
     @Nullable
@@ -65,6 +70,16 @@ public final class CheckoutSteps implements Encodable {
         Order.Leg ordered = order.legs().get(leg);
         Split terms = perLeg == null ? null : perLeg.terms(leg);
         return terms == null ? ordered : new Order.Leg(ordered.seller(), terms);
+    }
+
+    /** The void ends the challenge, or frees the hold if the shopper has passed meanwhile. */
+    void abandonChallenge(Context context) {
+        if (challenge != null) {
+            var ref = new OperationRef(Kind.AUTHORIZATION, checkout, "", authorization.attempt());
+            authorization.settle(new Outcome(ref, Outcome.Result.DECLINED, challenge.operation()), context.nowMs());
+            challenge = null;
+            open(Kind.VOID, NO_LEG, context);
+        }
     }
 
     boolean allCaptured() {
@@ -125,7 +140,7 @@ public final class CheckoutSteps implements Encodable {
 
     void ifOpen(Kind kind, int leg, Consumer<GatewayCall> action) {
         Step step = requireNonNull(find(kind, leg));
-        if (!step.isOpen()) {
+        if (!step.isOpen() || challenge != null) {
             return;
         }
         String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
@@ -141,6 +156,8 @@ public final class CheckoutSteps implements Encodable {
                             : reason.name().toLowerCase(Locale.ROOT));
         } else if (kind == Kind.CAPTURE && perLeg != null) {
             call = call.because(LegTerms.label(sold(leg).split()));
+        } else if (kind == Kind.AUTHORIZATION && order.threeDSecure() != null) {
+            call = call.because(order.threeDSecure().returnUrl());
         }
         action.accept(call);
     }

@@ -34,6 +34,7 @@ public final class Orchestrator implements SagaStateMachine {
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
     private final Refunds refunding;
+    private final Challenges challenges;
     private final Outbox outbox;
     private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
@@ -53,6 +54,7 @@ public final class Orchestrator implements SagaStateMachine {
         refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
         refundable = new Refundable(archive);
         refunding = new Refunds(archive, checkouts, refunds, refundable);
+        challenges = new Challenges(this, archive);
         outbox = new Outbox(ledgerShards);
         clawbacks = new Clawbacks(this, refundable);
     }
@@ -78,6 +80,9 @@ public final class Orchestrator implements SagaStateMachine {
                 change(id, checkout -> PerLeg.capture(checkout, seller, terms, context), context);
             case CheckoutCommand.CancelLeg(String id, String seller) ->
                 change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
+            case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);
+            case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
+            case CheckoutCommand.PassedBeforeRestore(String id) -> challenges.passedBeforeRestore(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.WakeDue(int limit) -> {
@@ -119,9 +124,12 @@ public final class Orchestrator implements SagaStateMachine {
 
     private Reply settle(String id, List<Outcome> outcomes, Context context) {
         Checkout checkout = checkouts.findOpen(id);
+        if (checkout == null || checkout.awaitsShopper()) {
+            return challenges.end(id, outcomes.getFirst(), context);
+        }
         boolean changed = false;
         for (Outcome outcome : outcomes) {
-            if (checkout != null && checkout.settle(outcome, context)) {
+            if (checkout.settle(outcome, context)) {
                 context.effects().settled(outcome.ref());
                 changed = true;
                 if (outcome.operation().isEmpty()
@@ -132,7 +140,7 @@ public final class Orchestrator implements SagaStateMachine {
             }
         }
         if (changed) {
-            changed(requireNonNull(checkout), context);
+            changed(checkout, context);
         }
         return Verdict.OK;
     }
@@ -144,7 +152,7 @@ public final class Orchestrator implements SagaStateMachine {
         }
     }
 
-    private void changed(Checkout checkout, Context context) {
+    void changed(Checkout checkout, Context context) {
         PerLeg legs = checkout.perLeg();
         if (legs != null) {
             legs.recordEnded(checkout, refundable.archive());
@@ -218,8 +226,9 @@ public final class Orchestrator implements SagaStateMachine {
             return Verdict.NOT_FOUND;
         }
         int versionBefore = checkout.version();
+        long dueBeforeMs = checkout.dueMs();
         Verdict verdict = event.apply(checkout);
-        if (checkout.version() != versionBefore) {
+        if (checkout.version() != versionBefore || checkout.dueMs() != dueBeforeMs) {
             changed(checkout, context);
         }
         return verdict == Verdict.OK ? checkout : verdict;
@@ -236,6 +245,11 @@ public final class Orchestrator implements SagaStateMachine {
 
     public List<String> undecidedCheckouts() {
         return checkouts.due(Long.MAX_VALUE - 1);
+    }
+
+    /** A shard that was split still has the parked records of the ids that it gave away. */
+    public @Nullable Checkout findIdle(String id) {
+        return ownership.owns(id) ? checkouts.findIdle(id) : null;
     }
 
     public ParkedSagas parkedHolds() {

@@ -3,6 +3,7 @@ package pay.tessaly.money.checkout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -26,6 +27,7 @@ public final class Order implements Encodable {
 
     private static final int HAS_METADATA = 4;
     private static final int HAS_DEFERRALS = 8;
+    private static final int HAS_THREE_D_SECURE = 16;
 
     public record Leg(String seller, Split split) {}
 
@@ -35,7 +37,8 @@ public final class Order implements Encodable {
             String paymentMethod,
             List<Leg> legs,
             Metadata metadata,
-            Map<String, Deferral> deferrals) {}
+            Map<String, Deferral> deferrals,
+            @Nullable ThreeDSecure threeDSecure) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -86,6 +89,9 @@ public final class Order implements Encodable {
         for (int leg = 0; (flags & HAS_DEFERRALS) != 0 && leg < legCount; leg++) {
             in.number();
         }
+        if ((flags & HAS_THREE_D_SECURE) != 0) {
+            in.skipText().count();
+        }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
     }
 
@@ -98,6 +104,10 @@ public final class Order implements Encodable {
         return bySeller.isEmpty()
                 ? this
                 : with(HAS_DEFERRALS, out -> legs().forEach(leg -> Deferral.writeIfAny(bySeller.get(leg.seller), out)));
+    }
+
+    public Order with(ThreeDSecure allowed) {
+        return with(HAS_THREE_D_SECURE, allowed);
     }
 
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
@@ -133,7 +143,8 @@ public final class Order implements Encodable {
                     paymentMethod,
                     legs,
                     has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
-                    has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of());
+                    has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of(),
+                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null);
         }
         return details;
     }
@@ -179,6 +190,11 @@ public final class Order implements Encodable {
         return has(HAS_METADATA) ? details().metadata : Metadata.NONE;
     }
 
+    /** Null if its shopper can't be challenged. */
+    public @Nullable ThreeDSecure threeDSecure() {
+        return has(HAS_THREE_D_SECURE) ? details().threeDSecure : null;
+    }
+
     public List<Leg> legs() {
         return details().legs;
     }
@@ -218,6 +234,7 @@ public final class Order implements Encodable {
                 && flags == other.flags
                 && metadata().equals(other.metadata())
                 && details().deferrals.equals(other.details().deferrals)
+                && Objects.equals(threeDSecure(), other.threeDSecure())
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }
 }

@@ -28,6 +28,10 @@ public record Outcome(OperationRef ref, Result result, String operation, String 
         this(ref, result, operation, "");
     }
 
+    public Outcome about(OperationRef attempt) {
+        return new Outcome(attempt, result, operation, declineCode);
+    }
+
     /** Release 0.2 can't read a decline code. */
     public Outcome readableAt(FeatureLevel level) {
         return declineCode.isEmpty() || level.atLeast(FeatureLevel.V0_3) ? this : new Outcome(ref, result, operation);

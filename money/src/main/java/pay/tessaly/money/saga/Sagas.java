@@ -98,6 +98,12 @@ public final class Sagas<S extends Saga> implements Encodable {
         return bytes == null ? saga : reader.apply(key, bytes);
     }
 
+    /** Null unless it is idle. It unpacks nothing, and reads the archive only if something is parked. */
+    public @Nullable S findIdle(String key) {
+        S saga = isInMemory(key) || !parked.contains(key) ? active.get(key) : find(key);
+        return saga != null && saga.isIdle() ? saga : null;
+    }
+
     /** The open sagas that aren't parked. It unpacks them all, so it is slow on a busy shard. */
     public List<S> open() {
         return Stream.concat(packed.entries().stream().map(each -> reader.apply(each.key(), each.value())), active())

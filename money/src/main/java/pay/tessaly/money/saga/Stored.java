@@ -28,6 +28,7 @@ public final class Stored {
     public static final int FULL_REFUND = 61;
     public static final int SEARCH_PAGE = 62;
     public static final int SEARCH_RUN = 63;
+    public static final int CHALLENGE_STEP = 70;
 
     public static final int HANDOVER = 90;
     public static final int COPIED_POSITIONS = 91;

@@ -143,6 +143,7 @@ public final class Suites {
                     PendingSuites.all(),
                     SupportSuites.all(),
                     HoldSuites.all(),
+                    ChallengeSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)
             .toList();

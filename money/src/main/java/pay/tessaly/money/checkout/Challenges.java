@@ -1,0 +1,103 @@
+package pay.tessaly.money.checkout;
+
+import pay.tessaly.base.Archive;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * Begins and ends the waits for shoppers. A checkout that waits has no open call, so it is parked like a hold. A shopper
+ * who is too late is left with nothing:
+ *
+ * <ol>
+ *   <li>The wait commits with the authorization's id before anyone sees its URL, so there is always something to void.
+ *   <li>However it is given up, the authorization is voided, and that bars or releases a hold ({@link Checkout}).
+ *   <li>A pass that is applied after the deadline counts as a timeout, so the deadline holds however late its void is.
+ *   <li>No capture leaves before the pass has committed: such an order never {@link Checkout#mayCaptureEarly captures early}.
+ * </ol>
+ */
+public final class Challenges {
+    /** A step's record, which is its event, is keyed by the checkout's id, this, and the step's name. */
+    private static final String STEP_MARK = "#!";
+
+    private final Orchestrator shard;
+    private final Archive archive;
+
+    Challenges(Orchestrator shard, Archive archive) {
+        this.shard = shard;
+        this.archive = archive;
+    }
+
+    /** One that is being undone already goes straight on to its void. */
+    Reply begin(CheckoutCommand.Challenged asked, Context context) {
+        Checkout checkout = shard.checkouts().findOpen(asked.ref().owner());
+        ThreeDSecure allowed = checkout == null ? null : checkout.order().threeDSecure();
+        if (checkout == null || allowed == null || checkout.awaitsShopper()) {
+            return Verdict.OK;
+        }
+        Step authorization = checkout.steps().authorization();
+        if (authorization.isOpen() && authorization.attempt() == asked.ref().attempt()) {
+            checkout.await(
+                    Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context.nowMs()), context);
+            context.effects().settled(asked.ref());
+            save(checkout, checkout.awaitsShopper(), "requires_action", context);
+        }
+        return Verdict.OK;
+    }
+
+    /** Only the gateway's word on this very operation counts. A proof that its key made nothing is out of date. */
+    Reply end(String id, Outcome outcome, Context context) {
+        Checkout waiting = outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION ? shard.findIdle(id) : null;
+        Challenge challenge = waiting == null ? null : waiting.challenge();
+        if (waiting != null
+                && challenge != null
+                && outcome.operation().equals(challenge.operation())
+                && outcome.ref().equals(authorizationOf(waiting))) {
+            if (challenge.hasExpired(context.nowMs())) {
+                waiting.expire(context);
+            } else {
+                waiting.endWait(outcome, context);
+            }
+            save(waiting, waiting.reason() == Checkout.Reason.NONE, "authenticated", context);
+        }
+        return Verdict.OK;
+    }
+
+    /** The lost cluster of a restore captured this checkout, so its shopper passed in time. */
+    Reply passedBeforeRestore(String id, Context context) {
+        Checkout checkout = shard.findIdle(id);
+        Challenge challenge = checkout == null ? null : checkout.challenge();
+        if (checkout != null && challenge != null) {
+            checkout.endWait(
+                    new Outcome(authorizationOf(checkout), Outcome.Result.SUCCEEDED, challenge.operation()), context);
+            save(checkout, true, "authenticated", context);
+        }
+        return Verdict.OK;
+    }
+
+    private void save(Checkout checkout, boolean isEvent, String step, Context context) {
+        if (isEvent) {
+            archive.append(Stored.CHALLENGE_STEP, checkout.key() + STEP_MARK + step, checkout);
+        }
+        shard.changed(checkout, context);
+    }
+
+    public static OperationRef authorizationOf(Checkout checkout) {
+        return new OperationRef(
+                OperationRef.Kind.AUTHORIZATION,
+                checkout.key(),
+                "",
+                checkout.steps().authorization().attempt());
+    }
+
+    public static String checkoutOf(String stepKey) {
+        return stepKey.substring(0, stepKey.indexOf(STEP_MARK));
+    }
+
+    public static String stepOf(String stepKey) {
+        return stepKey.substring(stepKey.indexOf(STEP_MARK) + STEP_MARK.length());
+    }
+}

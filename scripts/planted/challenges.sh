@@ -1,0 +1,10 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# 3-D Secure.
+plant challenge-not-voided challenges checkout/CheckoutSteps 'open(Kind.VOID, NO_LEG, context);' ''
+plant late-pass-counts challenges checkout/Challenges 'challenge.hasExpired(context.nowMs())' false
+plant shopper-time-counts waiting-crowd checkout/Checkout '!order.manualCapture() || captureAsked' false
+plant shopper-never-asked waiting-crowd leader/CheckoutExpiry 'shoppers.lookAt(idle.key());' ''
+plant waiting-call-inherited challenges checkout/CheckoutSteps '!step.isOpen() || challenge != null' '!step.isOpen()'
+plant restored-pass-voided restored-challenges engine/recovery/Recovery 'return checkout.phase().isUndecided();' 'return checkout.phase().isUndecided() && !checkout.awaitsShopper();'

@@ -1,0 +1,79 @@
+package pay.tessaly.simulation.backup;
+
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Shoppers who waited in the backup, and whose time is up by the restore. One who was charged meanwhile must stay so. */
+public final class RestoredChallenges implements Scenario {
+    private final World world;
+    private final Map<String, String> pages = new HashMap<>();
+    private final Copier copier;
+
+    public RestoredChallenges(World world) {
+        this.world = world;
+        world.gateway().setWeather(Weather.INSTANT);
+        for (String id : List.of("charged", "shipped", "late", "gone")) {
+            String order = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok_3ds", "capture": "%s",
+             "three_d_secure": {"return_url": "shop://back"}, "legs": [{"seller": "a", "amount": 5}]}""".formatted(id.equals("shipped") ? "manual" : "automatic");
+            Reply waiting = world.client().await("PUT", "/v1/checkouts/" + id + "?wait=5", order);
+            pages.put(
+                    id, URI.create(waiting.body().at("/action/url").asString()).getPath());
+        }
+        copier = new Copier(world);
+    }
+
+    @Override
+    public String unfinished() {
+        return copier.copies().isEmpty() ? "no backup is taken" : "";
+    }
+
+    @Override
+    public void inspect() {
+        Copier.Copy copy = copier.copies().getFirst();
+        var backup = copier.write(copy);
+        pass("charged");
+        pass("shipped");
+        world.client().await("POST", "/v1/checkouts/shipped/capture", "");
+        expect("charged", "completed");
+        expect("shipped", "completed");
+
+        world.machines().forEach(Machine::kill);
+        world.time().passMs(3_600_000);
+        pass("late");
+        new RestoreSteps(world).startAndPromote(copy, backup);
+        world.time().passMs(90_000);
+        expect("charged", "completed");
+        expect("shipped", "completed");
+        expect("late", "compensated");
+        expect("gone", "compensated");
+
+        List<String> made = world.gateway().operations().stream()
+                .filter(each -> each.type() != OperationType.AUTHORIZATION)
+                .map(each -> each.type().label() + ' ' + each.checkout())
+                .sorted()
+                .toList();
+        Violation.unless(
+                made.equals(List.of("capture charged", "capture shipped", "void gone", "void late")),
+                "the gateway made %s",
+                made);
+    }
+
+    private void pass(String id) {
+        world.gateway().control("POST", pages.get(id) + "/pass", "");
+    }
+
+    private void expect(String id, String status) {
+        Reply reply = world.client().await("GET", "/v1/checkouts/" + id + "?wait=9", "");
+        Violation.unless(reply.text("status").equals(status), "it should be %s: %s", status, reply);
+    }
+}
