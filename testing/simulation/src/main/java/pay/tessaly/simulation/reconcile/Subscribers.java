@@ -84,17 +84,15 @@ public final class Subscribers implements Scenario {
     }
 
     /**
-     * A refund or a chargeback may be booked between the answer that shows a checkout completed and its record. Then the
+     * A refund or a chargeback may be booked between the answer that shows a checkout final and its event. Then the
      * two may differ in their returned amounts and their version, and in nothing else.
      */
     private static boolean wasAmended(JsonNode shown, Set<JsonNode> outcomes) {
-        return outcomes.stream()
-                .filter(told -> told.path("id").equals(shown.path("id")) && (hasReturns(told) || hasReturns(shown)))
-                .anyMatch(told -> withoutReturns(told).equals(withoutReturns(shown)));
-    }
-
-    private static boolean hasReturns(JsonNode checkout) {
-        return RETURNS.stream().anyMatch(checkout::has);
+        return shown.has("legs")
+                && outcomes.stream().anyMatch(told -> told.path("checkout").equals(shown.path("id")))
+                && outcomes.stream()
+                        .filter(told -> told.path("id").equals(shown.path("id")))
+                        .anyMatch(told -> withoutReturns(told).equals(withoutReturns(shown)));
     }
 
     private static JsonNode withoutReturns(JsonNode checkout) {
