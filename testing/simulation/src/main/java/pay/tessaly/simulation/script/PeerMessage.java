@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.script;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -10,7 +11,7 @@ import pay.tessaly.simulation.world.Machine;
  *
  * @param arrival delivers it, each time that it is run
  */
-record PeerMessage(Machine from, Machine to, Kind kind, boolean carriesMark, Runnable arrival) {
+record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, Runnable arrival) {
     private static final int NUMBERS_BEFORE_ENTRIES = 5;
 
     /** Raft's messages in the order of their tags, then a replica's others. */
@@ -37,16 +38,20 @@ record PeerMessage(Machine from, Machine to, Kind kind, boolean carriesMark, Run
         skip(2 + replicas, body);
         int type = body.count();
         if (type > 0) {
-            return new PeerMessage(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], false, arrival);
+            return new PeerMessage(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], List.of(), arrival);
         }
         skip(1, body);
         Kind kind = Kind.values()[body.count()];
-        return new PeerMessage(from, to, kind, kind == Kind.APPEND && hasMark(body), arrival);
+        return new PeerMessage(from, to, kind, kind == Kind.APPEND ? entries(body) : List.of(), arrival);
     }
 
-    private static boolean hasMark(Decoder append) {
+    private static List<LogItem> entries(Decoder append) {
         skip(NUMBERS_BEFORE_ENTRIES, append);
-        return append.list(LogItem::read).stream().anyMatch(item -> QuorumMark.isMark(item.batch()));
+        return append.list(LogItem::read);
+    }
+
+    boolean carriesMark() {
+        return entries.stream().anyMatch(item -> QuorumMark.isMark(item.batch()));
     }
 
     private static void skip(int numbers, Decoder body) {
@@ -65,6 +70,10 @@ record PeerMessage(Machine from, Machine to, Kind kind, boolean carriesMark, Run
 
     boolean isBetween(Machine one, Machine other) {
         return involves(one) && involves(other);
+    }
+
+    boolean isAmong(Machine... machines) {
+        return List.of(machines).containsAll(List.of(from, to));
     }
 
     boolean is(Kind wanted, Machine sender, Machine receiver) {

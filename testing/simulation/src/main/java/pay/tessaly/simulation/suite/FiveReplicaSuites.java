@@ -1,5 +1,10 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.World;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.script.FiveCloseCalls;
+import pay.tessaly.simulation.consensus.TwoLost;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -32,7 +37,26 @@ final class FiveReplicaSuites {
                                 "five-elections",
                                 time -> oneShard(time).withFaultyMs(15_000),
                                 world -> payments(world, 150, new Ambush(world))),
-                        10));
+                        10),
+                new Listed(new Suite("five-far", time -> oneShard(time).withFaultyMs(6000), RoundSuites::farFaults), 3),
+                new Listed(new Suite("five-histories", FiveReplicaSuites::tinyLogs, StorageSuites::damagedHistories), 3),
+                new Listed(new Suite("five-two-lost", TwoLost::shape, FiveReplicaSuites::twoLost), 10),
+                new Listed(
+                        new Suite(
+                                "five-close-calls",
+                                time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(1000),
+                                world -> List.of(new FiveCloseCalls(world), new ReplicasAgree(world))),
+                        20));
+    }
+
+    private static Shape tinyLogs(Timeline time) {
+        return five(time).withNodes(5, 0).withLogSegmentBytes((int) time.between(200, 2000));
+    }
+
+    private static List<Scenario> twoLost(World world) {
+        List<Scenario> parts = payments(world, 400);
+        parts.addFirst(TwoLost.play(world));
+        return parts;
     }
 
     private static Shape five(Timeline time) {

@@ -43,7 +43,7 @@ final class RoundSuites {
         return oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(2000);
     }
 
-    private static List<Scenario> farFaults(World world) {
+    static List<Scenario> farFaults(World world) {
         Timeline time = world.time();
         if (time.chance(0.5)) {
             world.wires().keepOrder();

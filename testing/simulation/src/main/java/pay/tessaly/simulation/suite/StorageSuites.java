@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.World;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.Fault;
@@ -31,8 +33,7 @@ public final class StorageSuites {
                         new Suite(
                                 "damaged-histories",
                                 time -> threeNodes(time).withLogSegmentBytes((int) time.between(200, 2000)),
-                                world -> Suites.payments(
-                                        world, 150, new Faults(world, KEEPING_DATA), new HistoryDamage(world))),
+                                StorageSuites::damagedHistories),
                         40),
                 new Suites.Listed(
                         new Suite(
@@ -46,6 +47,10 @@ public final class StorageSuites {
                                 time -> threeNodes(time).withFaultyMs(7000),
                                 world -> List.of(new WrongFolder(world), new Payments(world, 150))),
                         30));
+    }
+
+    static List<Scenario> damagedHistories(World world) {
+        return Suites.payments(world, 150, new Faults(world, KEEPING_DATA), new HistoryDamage(world));
     }
 
     private static Shape threeNodes(Timeline time) {
