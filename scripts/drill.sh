@@ -10,11 +10,13 @@ Drills:
   failover      one of 3 nodes is cut off, then frozen, then killed
   no-ledger     3 ledger nodes are dead for a minute, beside 3 orchestrators
   two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
+  two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
-  rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped
+  rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
+                The first three share one copy by hard links. LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
   PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
@@ -160,10 +162,27 @@ drill_two_down() {
   note "ready"
 }
 
+drill_two_lost() {
+  INIT_FLAGS="${INIT_FLAGS:-} --replicas 5" found_cluster 5
+  start_sale $((WARM_S + 70 + HOLD_S)) $((WARM_S + 8)) 1 2 3
+  at $((WARM_S - 1))
+  probe 7 1 2 3 &
+  local probing=$!
+  sleep 1
+  stop_nodes KILL 4 5
+  note "n4 and n5 are gone"
+  wait "$probing"
+  rm -r "$folder"/n{4,5}
+  start_nodes 6 7
+  await "both are replaced" is_current_everywhere n6 n7
+  note "replaced"
+  require_load
+}
+
 drill_no_directory() {
   # With the roles apart, two of the directory's nodes can share no other shard.
   for node in 1 3 5; do node_flags[$node]="--roles orchestrator" node_flags[$((node + 1))]="--roles ledger"; done
-  found_cluster 6
+  INIT_FLAGS="${INIT_FLAGS:-} --directory-replicas 3" found_cluster 6
   local lost
   mapfile -t lost < <(cluster_json | jq -r '.shards[0].replicas | map(.[1:] | tonumber) | unique_by(. % 2)[]')
   ((${#lost[@]} == 2)) || { echo "the directory's nodes all have one role" && exit 1; }
@@ -249,7 +268,14 @@ drill_expiry() {
 
 drill_rebuild() {
   found_cluster 3
-  while (($(history_mb 1) < HISTORY_MB)); do add_history; done
+  share_history
+  while (($(history_mb 1) < HISTORY_MB)); do
+    if [[ -n ${LARGE_ORDERS:-} ]]; then
+      taskset -c "$TOOL_CPUS" node "$scripts/fill.mjs" 30 "$FILL_RATE" "$(urls 1 2 3)" >"$folder/fill.log"
+    else
+      add_history
+    fi
+  done
   local took_s=$((HOLD_S + HISTORY_MB / 50))
   patience_s=$((120 + 10 * took_s))
   start_sale $((WARM_S + 2 * took_s)) 0 1 2
@@ -265,6 +291,17 @@ drill_rebuild() {
   require_load
 }
 
+# Replicas write the same bytes at the same places, so one file can serve three, on a disk that has no room for more.
+share_history() {
+  local file
+  stop_nodes KILL 1 2 3
+  for file in "$folder"/n1/shards/*/history; do
+    for node in 2 3; do ln -f "$file" "$folder/n$node/${file#"$folder/n1/"}"; done
+  done
+  start_nodes 1 2 3
+  for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
+}
+
 # rebuild WHAT COMMAND...: starts an empty n4, and times it until it has every shard.
 rebuild() {
   local began_s=$SECONDS
@@ -278,8 +315,8 @@ rebuild() {
 }
 
 is_current_everywhere() {
-  cluster_json | jq -en --arg node "$1" 'input.shards
-    | all(.move == null and any(.replicas[]; . == $node) and all(.replica_states[]; . == "current"))' >/dev/null 2>&1
+  cluster_json | jq -en 'input.shards
+    | all(.move == null and $ARGS.positional - .replicas == [] and all(.replica_states[]; . == "current"))' --args "$@" >/dev/null 2>&1
 }
 
 lacks_holds() { (($(gauge parked_holds) < HOLDS)); }

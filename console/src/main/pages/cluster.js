@@ -167,7 +167,7 @@ export async function clusterPage({ query }) {
       {},
       tally("Nodes down", nodes.map(spotOf), "bad", `Of ${plural(nodes.length, "node")}`),
       tally("Shards with no leader", shards.map(shardSpot), "bad", `Of ${plural(shards.length, "shard")}`),
-      tally("Shards short of a replica", shards.map(shardSpot), "warn", "Serving on two of three"),
+      tally("Shards short of a replica", shards.map(shardSpot), "warn", "Serving on a majority"),
       tally("Shards moving", shards.map(shardSpot), "busy", "To another node"),
     ),
     section(

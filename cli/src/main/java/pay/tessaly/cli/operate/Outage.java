@@ -62,9 +62,15 @@ record Outage(ClusterReport report) {
             return "halted, since too many replicas have lost data. Follow ReplicaHalted in docs/runbook.md.";
         }
         if (!down.isEmpty()) {
-            return ("no leader while %s is down. If that lasts over a few seconds, start it again, which loses nothing, "
-                            + "or run `tpay cluster start-without %s`. %s")
-                    .formatted(names, down.getFirst(), RISK);
+            return "no leader while %s %s down. If that lasts over a few seconds, start %s again, which loses nothing, or run %s. %s"
+                    .formatted(
+                            names,
+                            down.size() == 1 ? "is" : "are",
+                            down.size() == 1 ? "it" : "them",
+                            down.stream()
+                                    .map(node -> "`tpay cluster start-without " + node + '`')
+                                    .collect(Collectors.joining(" and ")),
+                            RISK);
         }
         return "no leader, with every replica's node up. If that lasts, follow ShardWithoutLeader in docs/runbook.md.";
     }

@@ -15,8 +15,11 @@ import pay.tessaly.cluster.placement.Shard;
 
 /** Works out the next step towards a cluster that is whole and even. Once it is, the shards come back unchanged. */
 public final class Planner {
-    /** These throttle moves, to leave disks and networks to live traffic. */
-    static final int MAX_MOVES_TO_NODE = 2;
+    /**
+     * These throttle moves, to leave disks and networks to live traffic. A move spends seconds on its index and its switch, so
+     * a node takes more than it copies at once.
+     */
+    static final int MAX_MOVES_TO_NODE = 4;
 
     static final int MAX_MOVES_OF_NODES_SHARDS = 6;
     static final int MAX_MOVES = 128;

@@ -15,7 +15,7 @@ final class CopyPacer {
     private int pieceBytes = Export.PIECE_BYTES;
     private long roundTripMs = Long.MAX_VALUE;
     private long transferMs;
-    private long writeMs;
+    private double writeMsPerByte;
 
     /** @param yields false if the shard is short of a replica that only this copy holds back */
     CopyPacer(boolean yields) {
@@ -42,12 +42,13 @@ final class CopyPacer {
         }
     }
 
-    void onWritten(long tookMs) {
-        writeMs = tookMs;
+    void onWritten(long tookMs, long bytes) {
+        writeMsPerByte = (double) tookMs / bytes;
     }
 
     /** How long after asking for a piece of this size the next may be asked for. */
     long periodMs(int bytes) {
+        long writeMs = Math.round(writeMsPerByte * bytes);
         return yields ? Math.min(2 * Math.max(transferMs, writeMs), bytes * 1000L / MIN_BYTES_PER_S) : 0;
     }
 }

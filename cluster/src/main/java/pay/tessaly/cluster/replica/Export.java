@@ -42,6 +42,7 @@ final class Export {
     private final View view;
     private final int shard;
     private final ShardStore store;
+    private final ReadAhead readAhead;
     private final Consumer<LogPosition> onCommitted;
 
     /** By the index that each is as of. There is one for each replica that is copying from here. */
@@ -56,6 +57,7 @@ final class Export {
         view = reactor.view();
         this.shard = shard;
         this.store = store;
+        readAhead = new ReadAhead(store::readHistory, store::readPieces);
     }
 
     void leave(@Nullable HandoffState last) {
@@ -66,12 +68,12 @@ final class Export {
     void serve(Decoder request, @Nullable StateMachine stateMachine, Consumer<Answer> reply) {
         usedMs = loop.nowMs();
         int type = request.count();
-        if (type == HISTORY || type == HISTORY_IF_VALID || type == HISTORY_PIECE) {
-            store.readHistory(
-                    request.number(),
-                    type == HISTORY_PIECE ? Math.min(request.count(), MAX_PIECE_BYTES) : PIECE_BYTES,
-                    records -> reply.accept(
-                            records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records)));
+        Consumer<byte @Nullable []> sendRecords = records ->
+                reply.accept(records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records));
+        if (type == HISTORY || type == HISTORY_IF_VALID) {
+            store.readHistory(request.number(), PIECE_BYTES, sendRecords);
+        } else if (type == HISTORY_PIECE) {
+            readAhead.serve(request.number(), Math.min(request.count(), MAX_PIECE_BYTES), sendRecords);
         } else if (stateMachine == null) {
             reply.accept(Answer.unavailable("the replica is being loaded"));
         } else {
@@ -137,6 +139,7 @@ final class Export {
     void tick() {
         if (loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
             snapshots.clear();
+            readAhead.clear();
         }
     }
 }

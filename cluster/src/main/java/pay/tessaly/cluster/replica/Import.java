@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,9 @@ final class Import {
     private final RemoteReplica source;
     private final ShardStore store;
     private final Consumer<@Nullable Snapshot> done;
+    private final List<byte[]> unwritten = new ArrayList<>();
     private long copiedUpTo;
+    private long writingUpTo;
     private long fetchedUpTo;
     private boolean writing;
     private @Nullable Runnable afterWrite;
@@ -49,6 +53,7 @@ final class Import {
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
+        writingUpTo = this.copiedUpTo;
         fetchedUpTo = this.copiedUpTo;
         this.done = done;
     }
@@ -74,13 +79,13 @@ final class Import {
         }));
     }
 
-    /** The next piece is fetched while the last is written. */
+    /** The next stretch is fetched while the last is written. */
     private void copyHistory() {
         long askedMs = loop.nowMs();
         copyPiece(bytes -> {
             long pauseMs = askedMs + pacer.periodMs(bytes) - loop.nowMs();
             if (bytes <= Export.PIECE_BYTES / 2) {
-                whenWritten(() -> source.snapshot(ifAnswered(this::finish)));
+                whenAllWritten(() -> source.snapshot(ifAnswered(this::finish)));
             } else if (pauseMs > 0) {
                 loop.schedule(pauseMs, this::copyHistory);
             } else {
@@ -99,26 +104,32 @@ final class Import {
     }
 
     private void finish(Snapshot snapshot) {
-        if (copiedUpTo < snapshot.historyEnd()) {
+        if (fetchedUpTo < snapshot.historyEnd()) {
             copyPiece(bytes -> {
                 if (bytes == 0) {
                     done.accept(null);
                 } else {
-                    whenWritten(() -> finish(snapshot));
+                    finish(snapshot);
                 }
             });
         } else {
-            done.accept(snapshot);
+            whenAllWritten(() -> done.accept(snapshot));
         }
     }
 
-    /** @param then given the piece's size, once its write has begun */
+    /** @param then given the piece's size, once there is room for the next */
     private void copyPiece(IntConsumer then) {
         long askedMs = loop.nowMs();
         Consumer<byte @Nullable []> onPiece = ifAnswered((byte[] records) -> {
             pacer.onFetched(loop.nowMs() - askedMs);
+            unwritten.add(records);
+            fetchedUpTo += records.length;
+            if (fetchedUpTo - writingUpTo + Export.PIECE_BYTES / 2 < ReadAhead.STRETCH_BYTES) {
+                then.accept(records.length);
+                return;
+            }
             whenWritten(() -> {
-                write(records);
+                write();
                 then.accept(records.length);
             });
         });
@@ -129,20 +140,30 @@ final class Import {
         }
     }
 
-    private void write(byte[] records) {
+    private void write() {
         long startedMs = loop.nowMs();
-        long position = fetchedUpTo;
-        fetchedUpTo += records.length;
+        List<byte[]> pieces = List.copyOf(unwritten);
+        unwritten.clear();
+        writingUpTo = fetchedUpTo;
         writing = true;
-        store.writeHistory(position, records, () -> {
-            pacer.onWritten(loop.nowMs() - startedMs);
-            copiedUpTo = position + records.length;
+        store.writeHistory(copiedUpTo, pieces, () -> {
+            pacer.onWritten(loop.nowMs() - startedMs, writingUpTo - copiedUpTo);
+            copiedUpTo = writingUpTo;
             writing = false;
             Runnable next = afterWrite;
             afterWrite = null;
             if (next != null && !stopped) {
                 next.run();
             }
+        });
+    }
+
+    private void whenAllWritten(Runnable task) {
+        whenWritten(() -> {
+            if (writingUpTo < fetchedUpTo) {
+                write();
+            }
+            whenWritten(task);
         });
     }
 

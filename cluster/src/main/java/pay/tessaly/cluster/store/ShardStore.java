@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -249,17 +251,39 @@ public final class ShardStore {
                 });
     }
 
+    /** Up to so many pieces in a row from the start of a record. It leaves out the history's end, and gives none on damage. */
+    public void readPieces(long from, int pieceBytes, int count, Consumer<List<byte[]>> then) {
+        long end = history == null ? checkpointedEnd : history.writtenEnd();
+        jobs.attempt(
+                () -> {
+                    List<byte[]> pieces = new ArrayList<>();
+                    for (long at = from; pieces.size() < count && at + pieceBytes < end; at += pieces.getLast().length) {
+                        pieces.add(file().records(at, end, pieceBytes));
+                    }
+                    return pieces;
+                },
+                then,
+                damage -> {
+                    scrubber.report(damage);
+                    then.accept(List.of());
+                });
+    }
+
     /** Where copying a peer's history can start. */
     public long startCopy() {
         requireNonNull(history).flush();
         return archive().end();
     }
 
-    /** Synced piece by piece, since one large sync would hold up the write-ahead log's. */
-    public void writeHistory(long position, byte[] records, Runnable then) {
+    /** Synced a few megabytes at a time, since one large sync would hold up the write-ahead log's. */
+    public void writeHistory(long position, List<byte[]> pieces, Runnable then) {
         jobs.run(
                 () -> {
-                    file().write(position, records, records.length);
+                    long at = position;
+                    for (byte[] records : pieces) {
+                        file().write(at, records, records.length);
+                        at += records.length;
+                    }
                     file().sync();
                 },
                 then);

@@ -94,7 +94,10 @@ final class Model implements Health {
                 switches++;
                 assertThat(after.assignments().get(replicaId).epoch())
                         .isEqualTo(before.assignments().get(replicaId).epoch() + 1);
-                assertThat(before.peers(replicaId).mapToObj(before::node)).allMatch(peer -> of(peer).isAlive());
+                assertThat(before.peers(replicaId).filter(peer -> of(before.node(peer)).isAlive()).count())
+                        .as("peers that are alive")
+                        .isGreaterThanOrEqualTo(
+                                of(before.node(replicaId)).isAlive() ? before.replicas() - 1 : before.majority());
                 if (of(before.node(replicaId)).isAlive()) {
                     assertThat(before.isMovingTo(after.node(replicaId)))
                             .as("copied first")

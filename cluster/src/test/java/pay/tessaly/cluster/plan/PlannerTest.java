@@ -1,5 +1,9 @@
 package pay.tessaly.cluster.plan;
 
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.FaultTolerance;
+import pay.tessaly.cluster.directory.Founding;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -91,6 +95,25 @@ class PlannerTest {
 
         assertThat(model.placement.shards())
                 .noneMatch(shard -> shard.involves("n0") || shard.involves("n1") || shard.involves("n2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,6,1,1,0", "3,6,2,1,0", "3,6,3,1,1", "5,6,2,2,0", "5,6,3,2,1", "5,8,4,2,1", "5,10,5,2,2"})
+    void replicasAreSpreadToSurviveAsManyZonesAsCanBe(int replicas, int size, int zones, int nodesLost, int zonesLost) {
+        Model model = new Model(nodes(0, size, zones), new Founding.Replicas(replicas, 0), 12, 12);
+        model.settle();
+
+        assertThat(model.placement.shard(Shard.DIRECTORY_ID).replicas()).isEqualTo(5);
+        assertThat(FaultTolerance.of(model.placement)).isEqualTo(new FaultTolerance(nodesLost, zonesLost));
+    }
+
+    @Test
+    void twoDeadNodesOfFiveReplicasAreBothReplaced() {
+        Model model = new Model(nodes(0, 7, 1), new Founding.Replicas(5, 5), 14, 14);
+        List.of("n1", "n2").forEach(node -> model.presence.put(node, Health.Presence.DEAD));
+        model.settle();
+
+        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n1") || shard.involves("n2"));
     }
 
     @Test

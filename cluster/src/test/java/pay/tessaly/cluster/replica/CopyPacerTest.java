@@ -18,7 +18,7 @@ class CopyPacerTest {
             long fetchMs = roundTripMs + bytes * 1000L / MIB / linkMibPerS;
             long writeMs = bytes * 1000L / MIB / diskMibPerS;
             pacer.onFetched(fetchMs);
-            pacer.onWritten(writeMs);
+            pacer.onWritten(writeMs, bytes);
             rate = bytes * 1000L / MIB / Math.max(pacer.periodMs(bytes), Math.max(fetchMs, writeMs));
         }
         return rate;

@@ -165,6 +165,48 @@ class RestartRuleTest {
         assertThat(rule.mayStart()).isEqualTo(starts);
     }
 
+    /** An empty replica 0 of five. */
+    private void startInFive() {
+        log = Logs.of(new FileDisk(folder), 0);
+        rule = new RestartRule(log, NONCE, 5, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "2,true"})
+    void fiveHaltOnlyIfThreeAreDamaged(int damagedPeers, boolean halts) {
+        startInFive();
+        for (int peer = 1; peer < 5; peer++) {
+            assertThat(rule.mayStart()).isFalse();
+            hear(peer, 1, peer <= damagedPeers ? 0 : 5, peer <= damagedPeers);
+        }
+        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4,0,true", "4,3,false"})
+    void aNewHostOfFiveWaitsUntilThreeOthersAreIn(int oneOut, int otherOut, boolean starts) {
+        startInFive();
+        rule.setMovingIn(true);
+        QuorumMark mark = QuorumMark.ALL_IN;
+        for (int out : List.of(oneOut, otherOut)) {
+            mark = mark.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, out, 1, at(5)));
+        }
+        for (int peer = 1; peer < 4; peer++) {
+            rule.onReport(peer, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
+        }
+        assertThat(rule.mayStart()).isEqualTo(starts);
+    }
+
+    @Test
+    void aLeadersOfferGivesTheFloorAndTheTerm() {
+        startInFive();
+        rule.onOffer(new FloorOffers.Offer(NONCE, new LogPosition(4, 9)));
+
+        assertThat(log.term()).isEqualTo(4);
+        assertThat(Stream.of(8, 9).map(index -> rule.trusts(new LogPosition(4, index))))
+                .containsExactly(false, true);
+    }
+
     @ParameterizedTest
     @CsvSource({"true,false", "false,true"})
     void anAbandonedPeerCountsAsLostData(boolean intact, boolean halts) {

@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.backup.Restores;
+import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.World;
 import pay.tessaly.simulation.check.ReplicasAgree;
@@ -40,6 +43,18 @@ final class FiveReplicaSuites {
                         10),
                 new Listed(new Suite("five-far", time -> oneShard(time).withFaultyMs(6000), RoundSuites::farFaults), 3),
                 new Listed(new Suite("five-histories", FiveReplicaSuites::tinyLogs, StorageSuites::damagedHistories), 3),
+                new Listed(
+                        new Suite(
+                                "five-splits",
+                                FiveReplicaSuites::five,
+                                world -> standard(world, Splitter.atRandom(world), new Operator(world))),
+                        2),
+                new Listed(
+                        new Suite(
+                                "five-restore",
+                                time -> five(time).withShards(2, 2).withKeyTtlMs(40_000),
+                                world -> List.of(new Faults(world), new Restores(world))),
+                        1),
                 new Listed(new Suite("five-two-lost", TwoLost::shape, FiveReplicaSuites::twoLost), 10),
                 new Listed(
                         new Suite(
