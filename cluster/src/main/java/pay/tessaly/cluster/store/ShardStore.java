@@ -1,9 +1,9 @@
 package pay.tessaly.cluster.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -257,7 +257,9 @@ public final class ShardStore {
         jobs.attempt(
                 () -> {
                     List<byte[]> pieces = new ArrayList<>();
-                    for (long at = from; pieces.size() < count && at + pieceBytes < end; at += pieces.getLast().length) {
+                    for (long at = from;
+                            pieces.size() < count && at + pieceBytes < end;
+                            at += pieces.getLast().length) {
                         pieces.add(file().records(at, end, pieceBytes));
                     }
                     return pieces;

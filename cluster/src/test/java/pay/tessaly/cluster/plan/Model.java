@@ -94,7 +94,9 @@ final class Model implements Health {
                 switches++;
                 assertThat(after.assignments().get(replicaId).epoch())
                         .isEqualTo(before.assignments().get(replicaId).epoch() + 1);
-                assertThat(before.peers(replicaId).filter(peer -> of(before.node(peer)).isAlive()).count())
+                assertThat(before.peers(replicaId)
+                                .filter(peer -> of(before.node(peer)).isAlive())
+                                .count())
                         .as("peers that are alive")
                         .isGreaterThanOrEqualTo(
                                 of(before.node(replicaId)).isAlive() ? before.replicas() - 1 : before.majority());

@@ -1,9 +1,5 @@
 package pay.tessaly.cluster.plan;
 
-import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.placement.FaultTolerance;
-import pay.tessaly.cluster.directory.Founding;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -12,9 +8,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.FaultTolerance;
 import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Shard;
 
 class PlannerTest {
     private static List<Member> nodes(int from, int to, int zones) {

@@ -29,7 +29,8 @@ class ReadAheadTest {
     }
 
     private byte[] piece(long from, int maxBytes) {
-        return Arrays.copyOfRange(history, (int) from, (int) Math.min(history.length, from + maxBytes / RECORD * RECORD));
+        return Arrays.copyOfRange(
+                history, (int) from, (int) Math.min(history.length, from + maxBytes / RECORD * RECORD));
     }
 
     private void readStretch(long from, int pieceBytes, int count, Consumer<List<byte[]>> then) {

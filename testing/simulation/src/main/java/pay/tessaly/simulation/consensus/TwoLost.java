@@ -75,7 +75,8 @@ public final class TwoLost implements Scenario {
     private void bothDieInAMove() {
         world.addMachine().start();
         time.passUntil(
-                () -> world.placement().orElseThrow().shards().stream().anyMatch(shard -> shard.move() != null), OUT_MS);
+                () -> world.placement().orElseThrow().shards().stream().anyMatch(shard -> shard.move() != null),
+                OUT_MS);
         time.passMs(time.between(1, 4000));
         List.of(first, second).forEach(Machine::retire);
         expectService("pairs that died in a move");
@@ -151,7 +152,8 @@ public final class TwoLost implements Scenario {
         for (Machine gone : List.of(first, second)) {
             time.passMs(SERVING_MS);
             Violation.unless(
-                    Leaders.lacking(world).size() == world.placement().orElseThrow().shards().size(),
+                    Leaders.lacking(world).size()
+                            == world.placement().orElseThrow().shards().size(),
                     "a shard went on without the operator: %s",
                     world);
             Reply reply = world.client().await("POST", "/v1/cluster/nodes/" + gone + "/start-without", "");

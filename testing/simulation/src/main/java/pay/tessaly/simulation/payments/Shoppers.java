@@ -115,6 +115,10 @@ final class Shoppers {
 
     private void put(Resource resource, String json) {
         call(resource, "PUT", time.chance(0.6) ? "?wait=2" : "", json, reply -> {
+            // The read at the heal may have come too early to find it.
+            if (reply.isSuccess() && !world.isFaulty()) {
+                follow(resource::equals);
+            }
             if (reply.isRetriable() && time.chance(0.6)) {
                 time.afterMs(time.between(50, 2000), () -> {
                     if (world.isFaulty()) {

@@ -67,8 +67,8 @@ public final class FiveCloseCalls implements Scenario {
         MemoryDisk oldDisk = cast.a.disk().copy();
         stage.letThrough(message -> message.entries().isEmpty() || message.to() == cast.a);
         submit(cast.leader);
-        PeerMessage append =
-                stage.next(message -> message.is(APPEND, cast.leader, cast.b) && !message.entries().isEmpty());
+        PeerMessage append = stage.next(message ->
+                message.is(APPEND, cast.leader, cast.b) && !message.entries().isEmpty());
         Runnable release = holdTimers(cast.leader, cast.b, cast.c, cast.d);
         stage.passMs(100);
 
@@ -123,7 +123,8 @@ public final class FiveCloseCalls implements Scenario {
         stage.letThrough(message -> !message.involves(cast.d));
         stage.passMs(TAKEN_OUT_MS);
         stage.next(message -> message.is(EXCLUDED, cast.leader, cast.d));
-        List<MemoryDisk> oldDisks = List.of(cast.leader.disk().copy(), cast.a.disk().copy());
+        List<MemoryDisk> oldDisks =
+                List.of(cast.leader.disk().copy(), cast.a.disk().copy());
         stage.letThrough(message -> !message.involves(cast.c));
         stage.passMs(ELECTION_MS);
         stage.letThrough(message -> message.isAmong(cast.leader, cast.a, cast.d));
@@ -151,8 +152,7 @@ public final class FiveCloseCalls implements Scenario {
 
     /** One follower's answers must not renew a lease while the other three elect. */
     private void leaderKeepsOneFollower(Cast cast) {
-        stage.letThrough(
-                message -> message.isAmong(cast.leader, cast.a) || message.isAmong(cast.b, cast.c, cast.d));
+        stage.letThrough(message -> message.isAmong(cast.leader, cast.a) || message.isAmong(cast.b, cast.c, cast.d));
         stage.passMs(ELECTION_MS);
         world.time().count("leaders with one follower", 1);
     }

@@ -1,23 +1,23 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.fault.Faults;
-import pay.tessaly.simulation.backup.Restores;
-import pay.tessaly.simulation.split.Splitter;
-import pay.tessaly.simulation.world.Scenario;
-import pay.tessaly.simulation.world.World;
-import pay.tessaly.simulation.check.ReplicasAgree;
-import pay.tessaly.simulation.script.FiveCloseCalls;
-import pay.tessaly.simulation.consensus.TwoLost;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.backup.Restores;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.consensus.TwoLost;
 import pay.tessaly.simulation.fault.Ambush;
+import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.scale.Operator;
+import pay.tessaly.simulation.script.FiveCloseCalls;
+import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
 
 /** Groups of five. Faults may damage two disks at once here. */
 final class FiveReplicaSuites {
@@ -42,7 +42,8 @@ final class FiveReplicaSuites {
                                 world -> payments(world, 150, new Ambush(world))),
                         10),
                 new Listed(new Suite("five-far", time -> oneShard(time).withFaultyMs(6000), RoundSuites::farFaults), 3),
-                new Listed(new Suite("five-histories", FiveReplicaSuites::tinyLogs, StorageSuites::damagedHistories), 3),
+                new Listed(
+                        new Suite("five-histories", FiveReplicaSuites::tinyLogs, StorageSuites::damagedHistories), 3),
                 new Listed(
                         new Suite(
                                 "five-splits",
@@ -59,7 +60,9 @@ final class FiveReplicaSuites {
                 new Listed(
                         new Suite(
                                 "five-close-calls",
-                                time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(1000),
+                                time -> oneShard(time)
+                                        .withLogSegmentBytes(1 << 20)
+                                        .withFaultyMs(1000),
                                 world -> List.of(new FiveCloseCalls(world), new ReplicasAgree(world))),
                         20));
     }

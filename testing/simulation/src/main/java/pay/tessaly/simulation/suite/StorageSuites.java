@@ -1,7 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.world.Scenario;
-import pay.tessaly.simulation.world.World;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.Fault;
@@ -10,8 +8,10 @@ import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.storage.HistoryDamage;
 import pay.tessaly.simulation.storage.LogDamage;
 import pay.tessaly.simulation.storage.WrongFolder;
+import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
 
 /** The suites of this package. */
 public final class StorageSuites {
