@@ -38,7 +38,11 @@ final class ProposalBatcher implements Leader {
     /** A shard with fewer commands and reads than this in a second is no burden even to a cold node. */
     private static final int BUSY_CALLS_PER_S = 500;
 
+    private static final int MAX_UNSCREENED = 128;
+
     private record Read(Decoder query, Consumer<Answer> reply) {}
+
+    private record Write(Decoder command, Consumer<Answer> reply, long arrivedMs) {}
 
     private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
 
@@ -53,6 +57,7 @@ final class ProposalBatcher implements Leader {
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private final ArrayDeque<Round> committing = new ArrayDeque<>();
     private final ArrayDeque<Round> confirming = new ArrayDeque<>();
+    private final ArrayDeque<Write> unscreened = new ArrayDeque<>();
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
     private List<Read> reads = new ArrayList<>();
@@ -84,15 +89,37 @@ final class ProposalBatcher implements Leader {
         sendSoon();
     }
 
+    /**
+     * A write can't leave before the next round, so it is screened only then, with all the others. That is no different
+     * from its arriving later, and one search of the index after another costs far less than each with cold caches.
+     */
     void write(Decoder command, Consumer<Answer> reply) {
-        command.fork().copyRest(logged.clear());
+        unscreened.add(new Write(command, reply, loop.nowMs()));
+        if (unscreened.size() >= MAX_UNSCREENED) {
+            screenAll();
+        }
+        sendSoon();
+    }
+
+    private void screenAll() {
+        while (!ended && !unscreened.isEmpty()) {
+            try {
+                screen(unscreened.remove());
+            } catch (MalformedException wrong) {
+                Malformed.dropped("a command", wrong);
+            }
+        }
+    }
+
+    private void screen(Write write) {
+        write.command.fork().copyRest(logged.clear());
         Answer early = batches.size() >= MAX_QUEUED_BATCHES
                 ? Answer.overloaded("the shard's queue of writes is full")
-                : leaderRole.screen(command, logged);
+                : leaderRole.screen(write.command, logged);
         if (early == null) {
-            enqueue(logged, reply);
+            enqueue(logged, write.reply, write.arrivedMs);
         } else {
-            reply.accept(early);
+            write.reply.accept(early);
         }
     }
 
@@ -109,7 +136,7 @@ final class ProposalBatcher implements Leader {
     @Override
     public void propose(Encodable command) {
         command.write(proposed.clear());
-        enqueue(proposed, null);
+        enqueue(proposed, null, loop.nowMs());
     }
 
     /** Commits the mark as a round of its own, ahead of any batch. */
@@ -123,9 +150,9 @@ final class ProposalBatcher implements Leader {
         return marking;
     }
 
-    private void enqueue(Encoder command, @Nullable Consumer<Answer> reply) {
+    private void enqueue(Encoder command, @Nullable Consumer<Answer> reply, long arrivedMs) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
-            batches.add(new Batch(loop.nowMs()));
+            batches.add(new Batch(arrivedMs));
         }
         calls++;
         batches.getLast().add(command, reply);
@@ -145,6 +172,7 @@ final class ProposalBatcher implements Leader {
     }
 
     private void send() {
+        guard.execute(this::screenAll);
         sendDue = false;
         if (ended) {
             return;
@@ -246,6 +274,8 @@ final class ProposalBatcher implements Leader {
     }
 
     void tick() {
+        // While a round is stuck, refusals must still go out.
+        screenAll();
         if (loop.nowMs() - countedSinceMs >= 1000) {
             busy = calls >= BUSY_CALLS_PER_S;
             calls = 0;
@@ -273,6 +303,7 @@ final class ProposalBatcher implements Leader {
         }
         confirming.forEach(round -> reads.addAll(round.reads));
         batches.forEach(batch -> batch.answerAll(elsewhere));
+        unscreened.forEach(write -> write.reply.accept(elsewhere));
         reads.forEach(read -> read.reply.accept(elsewhere));
     }
 
