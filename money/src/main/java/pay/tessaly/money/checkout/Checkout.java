@@ -194,15 +194,23 @@ public final class Checkout implements Saga {
     }
 
     /** The ledger has acknowledged one of this checkout's entries. Returns whether that changed it. */
-    boolean posted(Entry entry, Context context) {
+    boolean posted(Outbox.Owed owed, Context context) {
         unposted--;
         if (steps.perLeg != null) {
-            steps.perLeg.posted(order.legOf(entry.seller()), context);
+            steps.perLeg.posted(order.legOf(owed.entry().seller()), context);
         } else if (unposted > 0) {
             return false;
         }
         advance(context);
         return true;
+    }
+
+    /** While it waits for the ledger it can't be packed, and is mostly just written out again. This leaves seven objects of some fifty. */
+    void shrinkIfPosting() {
+        if (phase == Phase.POSTING) {
+            steps.pack();
+            order.forgetDetails();
+        }
     }
 
     /** How many of its entries the ledger has yet to acknowledge. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.Split;
@@ -18,13 +19,16 @@ import pay.tessaly.money.saga.Step;
 /** The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold. */
 public final class CheckoutSteps implements Encodable {
     static final int NO_LEG = -1;
+    private static final int STEPS_OF_THE_HOLD = 2;
+    private static final int STEPS_OF_A_LEG = 2;
 
     private final String checkout;
     private final Order order;
-    private final Step authorization;
-    private final Step voiding;
-    private final Step[] captures;
-    private final Step[] reversals;
+
+    /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. Null while packed. */
+    private Step @Nullable [] all;
+
+    private byte @Nullable [] packed;
 
     /** The checkout's, kept here because the calls that undo it carry it. */
     Checkout.Reason reason = Checkout.Reason.NONE;
@@ -40,30 +44,48 @@ public final class CheckoutSteps implements Encodable {
     CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
         this.checkout = checkout;
         this.order = order;
-        authorization = source.get();
-        voiding = source.get();
-        captures = new Step[order.legCount()];
-        reversals = new Step[captures.length];
-        for (int leg = 0; leg < captures.length; leg++) {
-            captures[leg] = source.get();
-            reversals[leg] = source.get();
+        all = make(source);
+    }
+
+    private Step[] make(Supplier<Step> source) {
+        Step[] steps = new Step[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * order.legCount()];
+        for (int i = 0; i < steps.length; i++) {
+            steps[i] = source.get();
+        }
+        return steps;
+    }
+
+    /** Keeps only the binary form, until a step is next asked for. Steps that were handed out before are then copies. */
+    void pack() {
+        if (packed == null) {
+            packed = toBytes();
+            all = null;
         }
     }
 
+    private Step[] all() {
+        if (all == null) {
+            Decoder in = new Decoder(requireNonNull(packed));
+            all = make(() -> Step.read(in));
+            packed = null;
+        }
+        return all;
+    }
+
     public Step authorization() {
-        return authorization;
+        return all()[0];
     }
 
     public Step voiding() {
-        return voiding;
+        return all()[1];
     }
 
     public Step capture(int leg) {
-        return captures[leg];
+        return all()[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg];
     }
 
     public Step reversal(int leg) {
-        return reversals[leg];
+        return all()[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg + 1];
     }
 
     Order.Leg sold(int leg) {
@@ -75,16 +97,17 @@ public final class CheckoutSteps implements Encodable {
     /** The void ends the challenge, or frees the hold if the shopper has passed meanwhile. */
     void abandonChallenge(Context context) {
         if (challenge != null) {
-            var ref = new OperationRef(Kind.AUTHORIZATION, checkout, "", authorization.attempt());
-            authorization.settle(new Outcome(ref, Outcome.Result.DECLINED, challenge.operation()), context.nowMs());
+            var ref = new OperationRef(
+                    Kind.AUTHORIZATION, checkout, "", authorization().attempt());
+            authorization().settle(new Outcome(ref, Outcome.Result.DECLINED, challenge.operation()), context.nowMs());
             challenge = null;
             open(Kind.VOID, NO_LEG, context);
         }
     }
 
     boolean allCaptured() {
-        for (Step capture : captures) {
-            if (!capture.hasSucceeded()) {
+        for (int leg = 0; leg < order.legCount(); leg++) {
+            if (!capture(leg).hasSucceeded()) {
                 return false;
             }
         }
@@ -92,21 +115,22 @@ public final class CheckoutSteps implements Encodable {
     }
 
     boolean anyOpen() {
-        boolean open = authorization.isOpen() || voiding.isOpen();
-        for (int leg = 0; leg < captures.length; leg++) {
-            open |= captures[leg].isOpen() || reversals[leg].isOpen();
+        for (Step step : all()) {
+            if (step.isOpen()) {
+                return true;
+            }
         }
-        return open;
+        return false;
     }
 
     /** Null if the checkout has no such step. */
     @Nullable
     Step find(Kind kind, int leg) {
         return switch (kind) {
-            case AUTHORIZATION -> authorization;
-            case VOID -> voiding;
-            case CAPTURE -> leg == NO_LEG ? null : captures[leg];
-            case REVERSAL -> leg == NO_LEG ? null : reversals[leg];
+            case AUTHORIZATION -> authorization();
+            case VOID -> voiding();
+            case CAPTURE -> leg == NO_LEG ? null : capture(leg);
+            case REVERSAL -> leg == NO_LEG ? null : reversal(leg);
             case REFUND, PAYOUT -> null;
         };
     }
@@ -132,7 +156,7 @@ public final class CheckoutSteps implements Encodable {
     void forEachOpenCall(Consumer<GatewayCall> action) {
         ifOpen(Kind.AUTHORIZATION, NO_LEG, action);
         ifOpen(Kind.VOID, NO_LEG, action);
-        for (int leg = 0; leg < captures.length; leg++) {
+        for (int leg = 0; leg < order.legCount(); leg++) {
             ifOpen(Kind.CAPTURE, leg, action);
             ifOpen(Kind.REVERSAL, leg, action);
         }
@@ -147,9 +171,11 @@ public final class CheckoutSteps implements Encodable {
         long amount = leg == NO_LEG ? order.total() : sold(leg).split().amount();
         String subject = kind == Kind.AUTHORIZATION
                 ? order.paymentMethod()
-                : (kind == Kind.REVERSAL ? captures[leg] : authorization).operation();
+                : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
         GatewayCall call = step.call(kind, checkout, seller, amount, order.currency(), subject);
-        if (kind == Kind.VOID || kind == Kind.REVERSAL || (kind == Kind.CAPTURE && voiding.hasSucceeded())) {
+        if (kind == Kind.VOID
+                || kind == Kind.REVERSAL
+                || (kind == Kind.CAPTURE && voiding().hasSucceeded())) {
             call = call.because(
                     reason == Checkout.Reason.NONE
                             ? PerLeg.LEGS_ENDED
@@ -164,11 +190,12 @@ public final class CheckoutSteps implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        authorization.write(out);
-        voiding.write(out);
-        for (int leg = 0; leg < captures.length; leg++) {
-            captures[leg].write(out);
-            reversals[leg].write(out);
+        if (packed != null) {
+            out.raw(packed, 0, packed.length);
+            return;
+        }
+        for (Step step : all()) {
+            step.write(out);
         }
     }
 }

@@ -146,8 +146,8 @@ public final class Orchestrator implements SagaStateMachine {
     }
 
     /** One that waits for the ledger is never packed, so there is one object for it, and its count needs no saving. */
-    private void posted(Checkout checkout, Entry entry, Context context) {
-        if (checkout.posted(entry, context)) {
+    private void posted(Checkout checkout, Outbox.Owed owed, Context context) {
+        if (checkout.posted(owed, context)) {
             changed(checkout, context);
         }
     }
@@ -157,6 +157,7 @@ public final class Orchestrator implements SagaStateMachine {
         if (legs != null) {
             legs.recordEnded(checkout, refundable.archive());
         }
+        checkout.shrinkIfPosting();
         checkouts.changed(checkout, context.effects());
     }
 
@@ -165,7 +166,7 @@ public final class Orchestrator implements SagaStateMachine {
             return;
         }
         if (owed.waiting() != null) {
-            posted(owed.waiting(), owed.entry(), context);
+            posted(owed.waiting(), owed, context);
             return;
         }
         Entry entry = owed.entry();
@@ -173,7 +174,7 @@ public final class Orchestrator implements SagaStateMachine {
             return;
         }
         if (entry.transfer().isEmpty()) {
-            posted(requireNonNull(checkouts.findOpen(entry.checkout())), entry, context);
+            posted(requireNonNull(checkouts.findOpen(entry.checkout())), owed, context);
         } else {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted(context.nowMs(), level)) {
@@ -189,7 +190,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     /** The checkout of a sale, if its sales are all that it waits for. One whose legs end alone may wait for more. */
     private @Nullable Checkout completedBy(Outbox.Owed owed) {
-        if (owed.entry().kind() != EntryKind.SALE || !isOwn(owed)) {
+        if (owed.kind() != EntryKind.SALE || !isOwn(owed)) {
             return null;
         }
         Checkout checkout = owed.waiting() != null

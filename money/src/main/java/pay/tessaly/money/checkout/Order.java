@@ -149,6 +149,10 @@ public final class Order implements Encodable {
         return details;
     }
 
+    void forgetDetails() {
+        details = null;
+    }
+
     private static List<Leg> readLegs(Decoder atTimeout) {
         atTimeout.count();
         atTimeout.flag();

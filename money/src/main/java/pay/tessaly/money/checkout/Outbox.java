@@ -13,6 +13,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.ledger.EncodedEntries;
 import pay.tessaly.money.ledger.LedgerCommand;
 
 /**
@@ -24,8 +26,16 @@ import pay.tessaly.money.ledger.LedgerCommand;
  * starts only when the shared entries are posted, so that no refund overtakes its sale.
  */
 public final class Outbox implements Encodable {
-    /** @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up */
-    record Owed(Entry entry, @Nullable Checkout waiting) {}
+    /**
+     * An entry waits as bytes, which are fewer objects for the collector and ready to be sent.
+     *
+     * @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up
+     */
+    record Owed(EntryKind kind, byte[] encoded, @Nullable Checkout waiting) {
+        Entry entry() {
+            return Entry.read(new Decoder(encoded));
+        }
+    }
 
     private static final class Backlog {
         final ArrayDeque<Owed> entries = new ArrayDeque<>();
@@ -36,6 +46,7 @@ public final class Outbox implements Encodable {
     }
 
     private final List<Backlog> queues;
+    private final Encoder scratch = new Encoder();
     private int size;
     private int parentStream;
 
@@ -46,7 +57,8 @@ public final class Outbox implements Encodable {
     /** Returns the ledger shard that the entry goes to. */
     int add(Entry entry, @Nullable Checkout waiting) {
         int ledgerShard = HashRange.of(entry.seller(), queues.size());
-        queues.get(ledgerShard).entries.add(new Owed(entry, waiting));
+        entry.write(scratch.clear());
+        queues.get(ledgerShard).entries.add(new Owed(entry.kind(), scratch.toBytes(), waiting));
         size++;
         return ledgerShard;
     }
@@ -76,15 +88,15 @@ public final class Outbox implements Encodable {
         long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
         boolean isShared = Math.max(postedUpTo, queue.acknowledged) < queue.sharedUpTo;
         long room = isShared ? Math.min(maxEntries, queue.sharedUpTo - from) : maxEntries;
-        List<Entry> batch = new ArrayList<>();
+        List<byte[]> batch = new ArrayList<>();
         long number = queue.acknowledged;
         for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < room; number++) {
             Owed owed = each.next();
             if (number >= from) {
-                batch.add(owed.entry);
+                batch.add(owed.encoded);
             }
         }
-        return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, batch);
+        return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, new EncodedEntries(batch));
     }
 
     public boolean holds(Predicate<Entry> which) {
@@ -106,7 +118,8 @@ public final class Outbox implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        queues.forEach(queue -> out.number(queue.acknowledged).list(queue.entries, (owed, to) -> owed.entry.write(to)));
+        queues.forEach(queue -> out.number(queue.acknowledged)
+                .list(queue.entries, (owed, to) -> to.raw(owed.encoded, 0, owed.encoded.length)));
     }
 
     void load(Decoder in) {

@@ -52,7 +52,8 @@ public sealed interface LedgerCommand extends Command {
 
         @Override
         public void write(Encoder out) {
-            out.number(POST).number(source).number(posted).number(after).list(entries, Entry::write);
+            EncodedEntries.write(
+                    entries, out.number(POST).number(source).number(posted).number(after));
         }
     }
 
