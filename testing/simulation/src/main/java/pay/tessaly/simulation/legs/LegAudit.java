@@ -192,7 +192,9 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
                 .anyMatch(leg -> !isCaptured(leg)
                         || order.shown(leg).path("capture").path("amount").asLong() < leg.amount());
         require(
-                of(OperationType.VOID).anyMatch(LegAudit::succeeded) == (wasAuthorized() && hasRest),
+                of(OperationType.VOID).anyMatch(LegAudit::succeeded) == (wasAuthorized() && hasRest)
+                        || (!wasAuthorized()
+                                && order.shown().path("reason").asString("").equals("canceled")),
                 "the rest of its hold, and only that, needs a void");
         require(
                 order.replies.stream()

@@ -37,7 +37,8 @@ final class MarketOrder {
                 .collect(Collectors.joining(
                         ",",
                         "{\"shopper\": \"u\", \"currency\": \"USD\", \"capture\": \"manual\", \"payment_method\": \""
-                                + token + "\", \"legs\": [",
+                                + token
+                                + "\", \"three_d_secure\": {\"return_url\": \"https://shop.example\"}, \"legs\": [",
                         "]}"));
     }
 

@@ -1,9 +1,12 @@
 package pay.tessaly.simulation.legs;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -25,6 +28,7 @@ final class Sellers {
     /** By checkout and seller: true for a leg that has had a refund, and false for one that never will. */
     private final Map<String, Boolean> refunded = new HashMap<>();
 
+    private final Set<String> challenged = new HashSet<>();
     private int refunds;
     private int callsUnderWay;
 
@@ -69,7 +73,7 @@ final class Sellers {
                 .toList();
         MarketOrder order = new MarketOrder("m" + orders.size(), legs);
         orders.add(order);
-        String token = time.chance(0.15) ? time.any(AWKWARD_CARDS) : "tok_ok";
+        String token = time.chance(0.15) ? time.any(AWKWARD_CARDS) : time.chance(0.2) ? "tok_3ds" : "tok_ok";
         insist("PUT", order.path() + "?wait=2&until=authorized", order.json(token), order::take);
     }
 
@@ -196,7 +200,21 @@ final class Sellers {
         callsUnderWay++;
         world.client().call(method, target, body, reply -> {
             callsUnderWay--;
+            if (reply.text("status").equals("requires_action") && challenged.add(reply.text("id"))) {
+                meetChallenge(reply);
+            }
             then.accept(reply);
+        });
+    }
+
+    /** The shopper takes long enough for calls on legs to come first. */
+    private void meetChallenge(Reply shown) {
+        String page = URI.create(shown.body().at("/action/url").asString()).getPath();
+        callsUnderWay++;
+        time.afterMs(time.between(100, 5000), () -> {
+            callsUnderWay--;
+            world.gateway().control("POST", page + (time.chance(0.8) ? "/pass" : "/fail"), "");
+            insist("POST", "/v1/checkouts/" + shown.text("id") + "/resume", "", _ -> {});
         });
     }
 }
