@@ -64,6 +64,15 @@ success is read by its id and matched, so a mistyped id books nothing.
 Without them, and before the blackout was added, seeds 1 to 120 passed. Beyond the margins they had 52 operations that no
 payment accounted for, and each was a break.
 
-**What is left.** A hold that is doubled because its key was dropped, and not given up, isn't searched for: that would take five
-searches for every authorization that ever timed out. It is never captured, and lapses. A search that lags and keys that are
+**A hold that a dropped key doubles.** The full watch would take five searches for every authorization that ever timed out. So one that
+was sent again after an unanswered copy, or inherited, gets a single search, and a shard keeps at most 1,000 such watches. At 65 s that search
+came too soon for 2 seeds of 60, whose requests ran 90 s late behind a search that lagged 45 s. At 3 minutes, 100 seeds left no spare hold.
+
+**A proof that survives a hand-over.** After all nodes restarted under `faults.json`, the gateway's record showed a reversal's stored 500 met
+at 142 s and again at 149 s, when shards go back to their preferred leaders, and its new key at 187 s. Holding the hand-back off would leave two nodes with all the
+leaders for as long as any 500s come. Committing "nothing more is sent" would change every step's format. So a leader that steps down
+sends a `Briefing`, which counts only if nobody led in between. It also says which calls this cluster never sent, which a restored one needs to tell
+another's operation from its own. A pause now ends when the proof is due, which saves up to 4 s. After a crash the proof still starts again, but so does the minute.
+
+**What is left.** Beyond those 1,000 watches, a doubled hold is never captured, and lapses. A search that lags and keys that are
 dropped, both at once, can still move money twice, which the feed turns into a break.

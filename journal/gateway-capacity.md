@@ -70,7 +70,21 @@ The simulation's suites (`AdmissionSuites`) found these faults in our first vers
 A gateway that takes under about 15 calls a second from each node still sees nearly 10% of calls refused, because of those trials.
 
 The design rests on refused calls coming back. In a model without that, three nodes each took the others' excess for strays, and stayed at 63% refused.
-With retries the share passes any threshold and all learn together. A job that can only refill a window might hold such a state; none of the suites did.
+With retries the share passes any threshold and all learn together. A job that can only refill a window might hold such a state, and seed 5 of `brownout` came close, with 13% refused.
+
+In the model with retries, the mean share refused over 30 starts of 200 s was this:
+
+| | 3 nodes, 50 a second | 3, 100 | 5, 50 | 5, 100 |
+| --- | --- | --- | --- | --- |
+| As it was | 34% | 10% | 47% | 37% |
+| A failed trial returns to its rate, and overload's refusals aren't remembered as strays | 27% | 13% | 28% | 13% |
+| **And no margin on the share of strays**, since the test for overload has its own | 11% | 6% | 18% | 10% |
+
+Without retries 19 to 55% is still refused. One node can't tell strays from others' excess, so we tried having all nodes doubt their strays together
+once a minute. That refused up to 11% of checkouts among real strays, in 4 seeds of 18, and was dropped.
+
+**A look-up for ever.** On real processes, a limit of 100 a second that began together with a job of captures left the gateway full while about 10 captures a second were taken.
+A refused call needs a look-up after 10 s, which allows a copy for 10 s more, and that copy went to the end of a longer queue. It now goes first (`sudden-limit`).
 
 ## Slow answers
 
@@ -82,6 +96,7 @@ sample, and with it all 12 seeds accepted every checkout.
 Later 3 of 18 seeds failed, and accepted as few as 36%. In the one that we traced, replays timed out too, so there were no 409s, and a few probes moved the
 average too slowly. A probe's answer now sets the mean outright. 1 of 24 seeds still fails, at 97% against a limit of 99%. Sharing the probe's time
 with every kind of call, and not only with those that were timing out, changed nothing that we could see.
+The cause was that one probe at a time, of 15 s, often timed out too. Probes now overlap, one every 2 s with the longest wait, and 96 seeds pass.
 
 ## At full size
 
@@ -100,4 +115,6 @@ The simulation found both, as checkouts that weren't final 60 s after a heal.
   slow authorization a pending capture waited 15 s for its first poll (`bad-packets`). Its pauses now start at 2 s.
   The first guess was that a probe had waited too long. Shortening it after a quick answer changed nothing.
 - **A wait of up to 30 s.** A void was lost just before the heal and waited 25 s. Its next copy spoiled its key, which takes 35 s
-  to prove (`busy`). The longest wait is now 20 s, so a slower gateway is served only through look-ups.
+  to prove (`busy`). The longest wait became 20 s, which made 15 seeds of 48 of `slow-gateway` fail. So authorizations and captures,
+  whose proof is quick, have their 30 s back. The void had waited so long because any late answer raised every kind's mean, and a rare kind's never came
+  down. Only a probe's answer amid silence does that now, and any kind's quick answers undo it.

@@ -4,7 +4,7 @@
 plant admit-every-capture capture-burst admission/ShardAdmission \
   'admit(false, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L)' null
 plant run-takes-all payout-run admission/ShardAdmission 'gateway.takeSpare(wanted, loop.nowMs())' wanted
-plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000'
+plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'PROOF_MS = 30_000' 'PROOF_MS = 5000'
 plant strays-are-a-limit stray-refusals admission/AdaptiveRateLimit 'MAX_STRAY_SHARE = 0.6' 'MAX_STRAY_SHARE = -1'
 plant poll-without-end pending-payouts gateway/PollSchedule 'pendingAnswers <= PROMPT_POLLS' true 'ageMs / 2' 0L
 plant no-fsync faults store/Segments 'file.sync();' ''
@@ -36,5 +36,10 @@ plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_K
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
 plant forget-first-reversal broken-bounds gateway/InFlightCall 'made.succeeded() ? made' 'false ? made'
+plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
+plant prove-again handed-proofs gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
+plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
+plant forget-never-sent early-resend gateway/CallSafety '!note.neverSent()' true
+plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'canaries.due(ref, nowMs)' null
 plant fail-while-unanswered stuck-calls gateway/CallSafety 'copyUnanswered || origin != Origin.NOBODY' false

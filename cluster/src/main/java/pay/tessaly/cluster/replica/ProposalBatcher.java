@@ -63,6 +63,8 @@ final class ProposalBatcher implements Leader {
     private List<Read> reads = new ArrayList<>();
     private @Nullable QuorumMark nextMark;
     private boolean marking;
+    private final long firstEntry;
+    private long lastEntry;
     private long confirmedMs;
     private long countedSinceMs;
     private int calls;
@@ -75,7 +77,15 @@ final class ProposalBatcher implements Leader {
     private @Nullable Runnable afterRound;
 
     /** @param guard runs tasks that may find the history damaged */
-    ProposalBatcher(Reactor reactor, Consensus consensus, Storage storage, StateMachine stateMachine, Executor guard) {
+    ProposalBatcher(
+            Reactor reactor,
+            Consensus consensus,
+            Storage storage,
+            StateMachine stateMachine,
+            Executor guard,
+            long firstEntry) {
+        this.firstEntry = firstEntry;
+        lastEntry = firstEntry;
         this.guard = guard;
         machine = stateMachine;
         loop = reactor.loop();
@@ -236,6 +246,7 @@ final class ProposalBatcher implements Leader {
 
     /** While a spell lasts, the only entries that commit are its own, in the order of their rounds. */
     void apply(LogItem item, StateMachine stateMachine) {
+        lastEntry = item.position().index();
         Round round = committing.element();
         renewLease(round);
         if (round.batch == null) {
@@ -310,6 +321,16 @@ final class ProposalBatcher implements Leader {
     @Override
     public boolean holdsLease() {
         return !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS;
+    }
+
+    @Override
+    public long firstEntry() {
+        return firstEntry;
+    }
+
+    @Override
+    public long lastEntry() {
+        return lastEntry;
     }
 
     @Override

@@ -299,7 +299,12 @@ final class Voter implements Consensus.Owner {
             if (isLeader() && committed.position().term() == log.term()) {
                 handOver.postponeHandBack();
                 batcher = new ProposalBatcher(
-                        reactor, requireNonNull(consensus), shared.storage(), applier.current(), replica::guarded);
+                        reactor,
+                        requireNonNull(consensus),
+                        shared.storage(),
+                        applier.current(),
+                        replica::guarded,
+                        committed.position().index());
                 replica.publish();
             }
         });

@@ -15,6 +15,12 @@ public interface Leader {
 
     boolean isDiskNearlyFull();
 
+    /** The index of the entry whose commit started this term as leader. No other term starts with the same. */
+    long firstEntry();
+
+    /** The index of the last entry that has committed in this term as leader. */
+    long lastEntry();
+
     /** Runs a task that may read the archive, unless the term as leader ends first. */
     void later(long delayMs, Runnable task);
     /** The whole state machine's binary form, as of all that is applied. */

@@ -16,6 +16,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
@@ -31,6 +32,9 @@ public final class CallDispatcher {
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
+    /** A refund or payout first leaves a {@link Briefing} this long to arrive, since a copy would start its proof again. */
+    private static final long BRIEFING_MS = 500;
+
     private final GatewayScheduler scheduler;
     private final Loop loop;
     private final Leader leader;
@@ -39,6 +43,7 @@ public final class CallDispatcher {
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
     private final SearchCanary canary;
+    private final Briefings briefings;
     private final Supplier<FeatureLevel> level;
 
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
@@ -47,6 +52,7 @@ public final class CallDispatcher {
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private ObjLongConsumer<Outcome> onStrayAuthorization = (_, _) -> {};
+    private Consumer<String> onPossibleTwin = _ -> {};
     private boolean ended;
 
     public CallDispatcher(
@@ -56,6 +62,7 @@ public final class CallDispatcher {
             Supplier<FeatureLevel> level,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
+        briefings = new Briefings(this, leader);
         canary = new SearchCanary(scheduler.gateway());
         this.level = level;
         this.scheduler = scheduler;
@@ -88,6 +95,11 @@ public final class CallDispatcher {
         add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())).startAfter(0);
     }
 
+    /** @param listener gets each checkout whose authorization may have run twice, just before its outcome is proposed */
+    void onPossibleTwin(Consumer<String> listener) {
+        onPossibleTwin = listener;
+    }
+
     void onFirstHold(BiConsumer<InFlightCall, String> listener) {
         onFirstHold = listener;
     }
@@ -108,8 +120,14 @@ public final class CallDispatcher {
     }
 
     private void takeOver(GatewayCall call, CallSafety.Origin origin) {
-        add(call, origin, mostAgeMs(call.sinceMs()))
-                .startAfter(1 + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+        InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
+        briefings.takenOver(inFlightCall, call.ref());
+        long leastMs = Priority.of(call.ref().kind()) == Priority.TRANSFER ? BRIEFING_MS : 1;
+        inFlightCall.startAfter(leastMs + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+    }
+
+    public Briefings briefings() {
+        return briefings;
     }
 
     private long mostAgeMs(long sinceMs) {
@@ -135,6 +153,7 @@ public final class CallDispatcher {
 
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
+        briefings.settled(ref);
         InFlightCall inFlightCall = find(ref);
         if (inFlightCall != null) {
             open.remove(inFlightCall);
@@ -215,6 +234,9 @@ public final class CallDispatcher {
     void report(InFlightCall inFlightCall, Outcome outcome) {
         if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.proposed == null) {
             inFlightCall.proposed = outcome;
+            if (inFlightCall.mayHaveRunTwice()) {
+                onPossibleTwin.accept(outcome.ref().owner());
+            }
         }
         if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
             gatherer.release(inFlightCall);
@@ -242,13 +264,16 @@ public final class CallDispatcher {
         onStrayAuthorization = listener;
     }
 
-    public void end() {
+    /** Returns what the next leader should know. */
+    public Briefing end() {
         ended = true;
+        Briefing briefing = briefings.give(open.stream());
         open.forEach(inFlightCall -> {
             gatherer.release(inFlightCall);
             inFlightCall.end(false);
         });
         open.clear();
+        return briefing;
     }
 
     /** The shard's. */

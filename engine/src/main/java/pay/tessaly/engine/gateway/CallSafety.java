@@ -49,7 +49,10 @@ final class CallSafety {
 
     private long replayUntilMs = Long.MIN_VALUE;
     private long lastSentMs;
+    private boolean copySent;
+    private boolean earlierLeaderMayHaveSent;
     private boolean copyUnanswered;
+    private boolean mayHaveRunTwice;
     private boolean sawStoredError;
     private long firstRejectedMs = NEVER;
 
@@ -75,10 +78,12 @@ final class CallSafety {
         this.lastSentMs = lastSentMs;
         this.keyKeptUntilMs = keyKeptUntilMs;
         this.origin = origin;
+        earlierLeaderMayHaveSent = origin == Origin.EARLIER_LEADER;
     }
 
     /** The copy that was sent last was the first. */
     CallSafety firstUsed() {
+        copySent = true;
         replayUntilMs = Math.min(keyKeptUntilMs, lastSentMs + MAX_REPLAY_WINDOW_MS);
         return this;
     }
@@ -95,7 +100,34 @@ final class CallSafety {
             return false;
         }
         lastSentMs = nowMs;
+        copySent = true;
+        mayHaveRunTwice |= copyUnanswered;
         return true;
+    }
+
+    /** Whether two copies may have reached the gateway, which makes two operations if it has dropped the key. */
+    boolean mayHaveRunTwice() {
+        return mayHaveRunTwice || earlierLeaderMayHaveSent;
+    }
+
+    /** What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. */
+    Briefing.@Nullable Note note(OperationRef ref, long nowMs) {
+        boolean neverSent = origin != Origin.NOBODY && !copySent && !earlierLeaderMayHaveSent;
+        if (provableAtMs != NEVER && !failedByOperator && canary == null) {
+            return new Briefing.Note(ref, neverSent, ending, Math.max(0, provableAtMs - nowMs));
+        }
+        return neverSent ? new Briefing.Note(ref, true, null, 0) : null;
+    }
+
+    /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
+    void adopt(Briefing.Note note, long nowMs) {
+        if (copySent || ending != null) {
+            return;
+        }
+        earlierLeaderMayHaveSent &= !note.neverSent();
+        if (note.ending() != null) {
+            stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
+        }
     }
 
     /** A call that must be found by a search before this one is looked up, or null. */
@@ -171,9 +203,7 @@ final class CallSafety {
     /** Takes a look-up's answer that shows no operation. Returns the call's outcome if that is now proved. */
     Outcome.@Nullable Result onLookedUp(GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs) {
         boolean absent = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
-        if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN
-                && !copyUnanswered
-                && origin != Origin.EARLIER_LEADER) {
+        if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN && !copyUnanswered && !earlierLeaderMayHaveSent) {
             // No copy of this call can have made that operation, so it is of an earlier use of the id.
             absent = true;
             if (ending == null) {

@@ -288,6 +288,22 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
     }
 
+    Briefing.@Nullable Note note() {
+        return safety == null || over || pending != null
+                ? null
+                : safety.note(ref(), dispatcher.loop().nowMs());
+    }
+
+    void adopt(Briefing.Note note) {
+        if (origin == CallSafety.Origin.EARLIER_LEADER) {
+            safety().adopt(note, dispatcher.loop().nowMs());
+        }
+    }
+
+    boolean mayHaveRunTwice() {
+        return safety != null && safety.mayHaveRunTwice();
+    }
+
     /** Whether nobody has used its key: it was opened in this term as leader, and has made no request. */
     boolean isUntouched() {
         return !over && safety == null && requests == 0;

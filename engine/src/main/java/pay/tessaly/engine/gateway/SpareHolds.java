@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -13,7 +14,8 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 
 /**
- * Goes on searching for the authorization of a key that was given up, and releases one that turns up. Any hold but the
+ * Goes on searching for the authorization of a key that was given up, or that the gateway may have dropped between two
+ * copies, and releases one that turns up. Any hold but the
  * one that a checkout has committed is spare. Every other kind of operation shows in the settlement
  * feed, where a late one becomes a break.
  *
@@ -21,6 +23,13 @@ import pay.tessaly.money.saga.Step;
  */
 public final class SpareHolds {
     private static final long WATCH_MS = 900_000;
+
+    /** A key that was only sent again gets one search, late enough for a copy and a search that are both far behind. */
+    private static final long TWIN_WATCH_MS = 180_000;
+
+    /** In an outage most keys are sent again, and a search for each would prolong it. The rest go unwatched. */
+    private static final int MAX_TWIN_WATCHES = 1000;
+
     private static final long PASS_EVERY_MS = 1000;
     private static final long MIN_PAUSE_MS = 10_000;
     private static final int MAX_SEARCHES_PER_PASS = 100;
@@ -39,11 +48,21 @@ public final class SpareHolds {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Map<String, Watch> watches = new HashMap<>();
+    private int twinsThisPass;
     private long nextPassMs = Long.MIN_VALUE;
 
     public SpareHolds(Orchestrator orchestrator, CallDispatcher dispatcher) {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
+        dispatcher.onPossibleTwin(this::watchForTwin);
+    }
+
+    private void watchForTwin(String id) {
+        if (orchestrator.level().atLeast(FeatureLevel.V0_3)
+                && orchestrator.watchedHolds().size() + twinsThisPass < MAX_TWIN_WATCHES) {
+            twinsThisPass++;
+            dispatcher.leader().propose(new CheckoutCommand.WatchHold(id));
+        }
     }
 
     public void tick() {
@@ -52,6 +71,7 @@ public final class SpareHolds {
             return;
         }
         nextPassMs = nowMs + PASS_EVERY_MS;
+        twinsThisPass = 0;
         watches.keySet().retainAll(orchestrator.watchedHolds());
         int room = dispatcher.scheduler().capacity().mustQueue(Priority.TRANSFER) ? 1 : MAX_SEARCHES_PER_PASS;
         for (String id : orchestrator.watchedHolds()) {
@@ -72,6 +92,11 @@ public final class SpareHolds {
         }
         Order order = checkout.order();
         Step own = checkout.steps().authorization();
+        boolean gaveKeyUp = own.attempt() > 1 || own.operation().isEmpty();
+        if (!gaveKeyUp && askedMs < watch.sinceMs + TWIN_WATCH_MS) {
+            watch.dueMs = watch.sinceMs + TWIN_WATCH_MS;
+            return;
+        }
         GatewayCall call = own.call(Kind.AUTHORIZATION, id, "", order.total(), order.currency(), "");
         dispatcher.scheduler().gateway().searchAll(call, (gatewayResult, holds) -> {
             dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
@@ -90,7 +115,7 @@ public final class SpareHolds {
             if (!spare.isEmpty()) {
                 dispatcher.scheduler().meters().log().lateOperation(call.ref());
                 spare.forEach(hold -> hold.proceed(checkout));
-            } else if (watchedMs >= WATCH_MS) {
+            } else if (watchedMs >= WATCH_MS || !gaveKeyUp) {
                 dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
             } else {
                 watch.dueMs = watch.sinceMs + Math.min(WATCH_MS, 3 * watchedMs);

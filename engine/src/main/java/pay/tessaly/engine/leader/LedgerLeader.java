@@ -101,6 +101,7 @@ public final class LedgerLeader extends SagaLeader {
                     Query.Inspect _,
                     Query.Trace _,
                     Query.Cut _,
+                    Query.Brief _,
                     Query.OfRecovery _,
                     Query.Settle _ -> Verdict.NOT_FOUND;
         };

@@ -3,12 +3,14 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.ShardAdmission;
 import pay.tessaly.engine.backup.BackupBarrier;
+import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.json.Json;
@@ -134,6 +136,9 @@ public abstract class SagaLeader implements LeaderRole {
             reply.accept(Answer.ok(asked.query().answer(recovery, sagas, context.archive())::writeReply));
         } else if (query instanceof Query.Settle(ManualSettlement asked)) {
             asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
+        } else if (query instanceof Query.Brief(Briefing briefing)) {
+            dispatcher.briefings().take(briefing, recovery != null);
+            reply.accept(Answer.ok(Verdict.OK::writeReply));
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             context.scheduler().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));
@@ -199,7 +204,12 @@ public abstract class SagaLeader implements LeaderRole {
     @Override
     public void end() {
         ended = true;
-        dispatcher.end();
+        Briefing briefing = dispatcher.end();
+        if (!briefing.notes().isEmpty() && sagas.level().atLeast(FeatureLevel.V0_3)) {
+            Reactor reactor = context.reactor();
+            reactor.loop()
+                    .execute(() -> reactor.router().read(context.shard().id(), new Query.Brief(briefing), 0, _ -> {}));
+        }
         if (recovery != null) {
             recovery.end();
         }

@@ -85,6 +85,9 @@ public final class Recovery {
         if (stage() == RecoveryStage.LIVE || provedNew.contains(call.ref().owner())) {
             dispatcher.start(call);
         } else {
+            if (call.ref().kind() == Kind.REFUND || call.ref().kind() == Kind.PAYOUT) {
+                dispatcher.briefings().holdUnsent(call.ref());
+            }
             hold(call, dispatcher::start);
         }
     }

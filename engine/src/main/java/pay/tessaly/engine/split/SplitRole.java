@@ -38,21 +38,21 @@ final class SplitRole implements LeaderRole {
         wait = new Answer.Moved(machine.shard.id());
         Split origin = machine.reactor.view().placement().splits().thatMade(machine.shard.id());
         filler = origin == null ? null : new Filler(machine, leader, origin);
-        stint = new Stint(leader);
+        stint = new Stint(leader, true);
         inner = machine.inner.lead(stint);
     }
 
     void restart() {
         if (!ended) {
             pause();
-            stint = new Stint(leader);
+            stint = new Stint(leader, false);
             inner = machine.inner.lead(stint);
         }
     }
 
     private void pause() {
         if (!stint.isOver()) {
-            stint.end();
+            stint.end(ended);
             inner.end();
         }
     }

@@ -5,15 +5,22 @@ import pay.tessaly.cluster.statemachine.Leader;
 
 /** A part of a term as leader. To a role that is given one, its end is the end of the term. */
 final class Stint implements Leader {
+    /** Next to no entry, so that no role takes another part of a term for its neighbour. */
+    private static final long NO_ENTRY = -2;
+
     private final Leader leader;
+    private final boolean startsTerm;
+    private boolean endsTerm;
     private boolean over;
 
-    Stint(Leader leader) {
+    Stint(Leader leader, boolean startsTerm) {
         this.leader = leader;
+        this.startsTerm = startsTerm;
     }
 
-    void end() {
+    void end(boolean withTerm) {
         over = true;
+        endsTerm = withTerm;
     }
 
     boolean isOver() {
@@ -40,6 +47,16 @@ final class Stint implements Leader {
     @Override
     public boolean isDiskNearlyFull() {
         return leader.isDiskNearlyFull();
+    }
+
+    @Override
+    public long firstEntry() {
+        return startsTerm ? leader.firstEntry() : NO_ENTRY;
+    }
+
+    @Override
+    public long lastEntry() {
+        return endsTerm ? leader.lastEntry() : NO_ENTRY;
     }
 
     @Override

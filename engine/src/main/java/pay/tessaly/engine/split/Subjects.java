@@ -21,6 +21,7 @@ public final class Subjects {
             case CheckoutCommand.Resume resume -> resume.id();
             case CheckoutCommand.PassedBeforeRestore passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();
+            case CheckoutCommand.WatchHold watch -> watch.id();
             case CheckoutCommand.EndHoldWatch watch -> watch.id();
             case CheckoutCommand.AskRefund refund -> refund.checkout();
             case CheckoutCommand.TryRefund refund -> refund.asked().checkout();
@@ -37,6 +38,7 @@ public final class Subjects {
             case Query.AwaitLeg leg -> leg.checkout();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
             case Query.Cut _,
+                    Query.Brief _,
                     Query.OfRecovery _,
                     Query.SellerTotals _,
                     Query.ShardTotals _,

@@ -38,6 +38,16 @@ class GatewaySchedulerTest {
         }
 
         @Override
+        public long firstEntry() {
+            return 1;
+        }
+
+        @Override
+        public long lastEntry() {
+            return 1;
+        }
+
+        @Override
         public void later(long delayMs, Runnable task) {}
 
         @Override

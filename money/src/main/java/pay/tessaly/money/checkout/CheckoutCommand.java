@@ -20,6 +20,7 @@ public sealed interface CheckoutCommand extends Command {
     int TRY_REFUND = 6;
     int UNDO = 7;
     int END_HOLD_WATCH = 15;
+    int WATCH_HOLD = 16;
     int WAKE_DUE = 20;
     int PARK = 21;
     int CAPTURE_LEG = 30;
@@ -174,6 +175,19 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** The checkout's authorization may have run twice. */
+    record WatchHold(String id) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(WATCH_HOLD).text(id);
+        }
+    }
+
     /** The leader has searched for long enough for a spare hold of this checkout. */
     record EndHoldWatch(String id) implements CheckoutCommand {
         @Override
@@ -293,6 +307,7 @@ public sealed interface CheckoutCommand extends Command {
             case RESUME -> new Resume(in.text());
             case PASSED_BEFORE_RESTORE -> new PassedBeforeRestore(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
+            case WATCH_HOLD -> new WatchHold(in.text());
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));

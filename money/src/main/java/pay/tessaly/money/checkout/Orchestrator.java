@@ -93,6 +93,10 @@ public final class Orchestrator implements SagaStateMachine {
                 ids.forEach(checkouts::parkIfIdle);
                 yield Verdict.OK;
             }
+            case CheckoutCommand.WatchHold(String id) -> {
+                watchedHolds.add(id);
+                yield Verdict.OK;
+            }
             case CheckoutCommand.EndHoldWatch(String id) -> {
                 watchedHolds.remove(id);
                 yield Verdict.OK;

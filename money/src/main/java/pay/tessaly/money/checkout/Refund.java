@@ -10,6 +10,7 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
@@ -24,7 +25,7 @@ import pay.tessaly.money.saga.Step;
  *    └─► CHECKOUT_NOT_COMPLETED or EXCEEDS_CAPTURED
  * </pre>
  */
-public final class Refund implements Saga {
+public final class Refund extends OneStepSaga {
     public enum Phase {
         PENDING,
         SUCCEEDED,
@@ -39,20 +40,17 @@ public final class Refund implements Saga {
     private final String seller;
     private final String currency;
     private final String capture;
-    private final long createdAtMs;
     private Split split;
     private RefundNote note = RefundNote.NONE;
     private Phase phase = Phase.PENDING;
-    private Step step = new Step();
     private int unposted;
-    private long finishedAtMs = FinishTime.UNKNOWN;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
+        super(createdAtMs);
         this.key = key;
         this.seller = seller;
         this.currency = currency;
         this.capture = capture;
-        this.createdAtMs = createdAtMs;
         this.split = split;
     }
 
@@ -151,19 +149,6 @@ public final class Refund implements Saga {
 
     public RefundNote note() {
         return note;
-    }
-
-    public long createdAtMs() {
-        return createdAtMs;
-    }
-
-    /** It may be {@link FinishTime#UNKNOWN}. */
-    public long finishedAtMs() {
-        return step.isUnused() ? createdAtMs : finishedAtMs;
-    }
-
-    public Step step() {
-        return step;
     }
 
     @Override

@@ -14,6 +14,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
@@ -29,7 +30,7 @@ import pay.tessaly.money.saga.Step;
  *    └─ not covered ─► INSUFFICIENT_FUNDS
  * </pre>
  */
-public final class Payout implements Saga {
+public final class Payout extends OneStepSaga {
     /** In the binary form it comes before the phase, and is no phase's number. */
     private static final int RETURNS_FOLLOW = 100;
 
@@ -48,10 +49,7 @@ public final class Payout implements Saga {
     private final String id;
     private final String currency;
     private final long amount;
-    private final long createdAtMs;
     private Phase phase = Phase.PENDING;
-    private Step step = new Step();
-    private long finishedAtMs = FinishTime.UNKNOWN;
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
     private int returns;
@@ -59,11 +57,11 @@ public final class Payout implements Saga {
     private long returnedAmount;
 
     public Payout(String seller, String id, String currency, long amount, long createdAtMs) {
+        super(createdAtMs);
         this.seller = seller;
         this.id = id;
         this.currency = currency;
         this.amount = amount;
-        this.createdAtMs = createdAtMs;
     }
 
     /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
@@ -153,7 +151,7 @@ public final class Payout implements Saga {
 
     @Override
     public int version() {
-        return phase == Phase.RETURNED ? 2 + Math.max(1, returns) : Saga.super.version();
+        return phase == Phase.RETURNED ? 2 + Math.max(1, returns) : super.version();
     }
 
     @Override
@@ -171,19 +169,6 @@ public final class Payout implements Saga {
 
     public long amount() {
         return amount;
-    }
-
-    public long createdAtMs() {
-        return createdAtMs;
-    }
-
-    /** When it was paid or failed, or {@link FinishTime#UNKNOWN}. */
-    public long finishedAtMs() {
-        return step.isUnused() ? createdAtMs : finishedAtMs;
-    }
-
-    public Step step() {
-        return step;
     }
 
     @Override

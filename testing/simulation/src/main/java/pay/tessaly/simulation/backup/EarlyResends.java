@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.fault.Restarts;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
@@ -51,8 +53,10 @@ public final class EarlyResends extends RestoreScenario {
         steps.startAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
         submit("covering", "d", "");
-        awaitPreferredLeaders();
         client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200"));
+        // The next leader must learn that the operation under this id isn't its predecessor's.
+        world.time().passMs(world.time().between(1, 5000));
+        Restarts.ofLeader(world, ShardKinds.LEDGER, "d");
         resendUntilThePayoutIsBooked();
         // A payout run that is made again uses its id for whatever the balance is by then.
         expect(client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
@@ -81,18 +85,6 @@ public final class EarlyResends extends RestoreScenario {
         expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
         world.time().passMs(RESEND_MS);
         expect(client.await("GET", PENDING_PAYOUT, ""), "reason", "declined");
-    }
-
-    /** A later leader can't tell another's operation from one that its predecessor made, and leaves it to an operator. */
-    private void awaitPreferredLeaders() {
-        Violation.unless(
-                world.time()
-                        .passUntil(
-                                () -> world.placement().orElseThrow().shards().stream()
-                                        .allMatch(shard -> world.machine(shard.node(shard.preferred()))
-                                                .leads(shard.id())),
-                                PATIENCE_MS),
-                "the leaders never settled");
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {

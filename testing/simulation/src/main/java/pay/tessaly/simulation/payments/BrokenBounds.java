@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * The gateway breaks one of its promises, or several at once. Within the margins, each final status is true and money
  * moves once. Beyond them, money that no payment accounts for is a break. Either way, the hold of a key that was given
- * up is voided.
+ * up or dropped is voided.
  */
 public final class BrokenBounds implements Scenario {
     private static final Set<OperationType> MONEY =
@@ -157,11 +157,8 @@ public final class BrokenBounds implements Scenario {
                 .toList();
     }
 
-    /** The checkouts with more holds open than they may have. One that a dropped key made isn't watched for. */
+    /** The checkouts with more holds open than they may have. */
     private List<String> spareHolds() {
-        if (breach == Breach.NO_KEYS || breach == Breach.ALL) {
-            return List.of();
-        }
         List<OperationRecord> all = succeeded();
         Set<String> voided = parentsOf(all, OperationType.VOID);
         Map<String, Long> open = all.stream()

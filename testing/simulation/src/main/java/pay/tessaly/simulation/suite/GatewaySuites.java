@@ -7,6 +7,7 @@ import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.BrokenBounds;
 import pay.tessaly.simulation.payments.DeclaredProfile;
+import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
@@ -33,6 +34,15 @@ public final class GatewaySuites {
                                                 new Fence(world),
                                                 new ReplicasAgree(world))),
                                 24),
+                        new Listed(
+                                new Suite(
+                                        "handed-proofs",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new HandedProofs(world))),
+                                6),
                         new Listed(
                                 new Suite(
                                         "stuck-calls",

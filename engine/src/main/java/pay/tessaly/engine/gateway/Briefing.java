@@ -1,0 +1,58 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * What a leader that steps down tells the next about calls in doubt, so that their proofs don't start again. It may be
+ * lost, which costs only time.
+ *
+ * <p>A note is true for as long as nobody sends a copy. Its sender never will again. Every term as leader starts with an
+ * entry of its own, so if the receiver's started right after {@code lastEntry}, nobody led in between. And the receiver
+ * ignores a note on a call that it has sent itself. A note that is slow to arrive only lengthens the wait.
+ *
+ * @param lastEntry the last entry of the sender's term as leader that it saw committed
+ */
+public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
+    /** The rest start their proofs again. */
+    static final int MAX_NOTES = 10_000;
+
+    /**
+     * @param neverSent no leader of this cluster has sent a copy
+     * @param ending what proof will make of the call, if sending has stopped
+     * @param provableInMs when an empty look-up is that proof
+     */
+    public record Note(OperationRef ref, boolean neverSent, Outcome.@Nullable Result ending, long provableInMs) {
+        private static final List<Outcome.Result> RESULTS = List.of(Outcome.Result.values());
+
+        private void write(Encoder out) {
+            ref.write(out);
+            out.flag(neverSent).flag(ending != null);
+            if (ending != null) {
+                out.choice(ending).number(provableInMs);
+            }
+        }
+
+        private static Note read(Decoder in) {
+            OperationRef ref = OperationRef.read(in);
+            boolean neverSent = in.flag();
+            return in.flag()
+                    ? new Note(ref, neverSent, in.choice(RESULTS), in.number())
+                    : new Note(ref, neverSent, null, 0);
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(lastEntry).list(notes, Note::write);
+    }
+
+    public static Briefing read(Decoder in) {
+        return new Briefing(in.number(), in.list(Note::read));
+    }
+}

@@ -1,0 +1,38 @@
+package pay.tessaly.simulation.fault;
+
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Planned restarts, for scripts that need a hand-over at a certain moment. */
+public final class Restarts {
+    private static final long PATIENCE_MS = 10_000;
+
+    private Restarts() {}
+
+    /** Returns once another node leads the owner's shard. The restarted one may get it back later. */
+    public static void ofLeader(World world, String kind, String owner) {
+        int shard = world.placement().orElseThrow().owner(kind, owner).id();
+        awaitLeader(world, shard);
+        Machine leader = world.machines().stream()
+                .filter(machine -> machine.leads(shard))
+                .findFirst()
+                .orElseThrow();
+        leader.node().leave();
+        Violation.unless(
+                world.time().passUntil(() -> !leader.leads(shard), PATIENCE_MS), "%s kept shard %s", leader, shard);
+        awaitLeader(world, shard);
+        world.time().passMs(1000);
+        leader.kill();
+        leader.start();
+    }
+
+    private static void awaitLeader(World world, int shard) {
+        Violation.unless(
+                world.time()
+                        .passUntil(
+                                () -> world.machines().stream().anyMatch(machine -> machine.leads(shard)), PATIENCE_MS),
+                "shard %s has no leader",
+                shard);
+    }
+}

@@ -1,0 +1,50 @@
+package pay.tessaly.simulation.payments;
+
+import java.util.List;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.fault.Restarts;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** A payout meets a stored error, and its leader is restarted during the proof. That must neither start again nor end early. */
+public final class HandedProofs implements Scenario {
+    private static final String PAYOUT = "/v1/sellers/a/payouts/p";
+    private static final Weather CALM = Weather.parse("{\"lose_callback\": 1}");
+
+    /** The proof takes 34 s, and each of the two hand-overs may add 4 s for a canary. */
+    private static final long PAID_WITHIN_MS = 45_000;
+
+    private final World world;
+
+    public HandedProofs(World world) {
+        this.world = world;
+    }
+
+    @Override
+    public void inspect() {
+        world.gateway().setWeather(CALM);
+        world.client().await("PUT", "/v1/checkouts/sale?wait=5", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1000}]}""");
+        world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": 30000}");
+        String error = world.time().any(List.of("error_500_before", "error_500_after"));
+        world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1, \"" + error + "\": 1}"));
+        long startMs = world.time().nowMs();
+        world.client().await("PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}");
+        world.time().passMs(100);
+        world.gateway().setWeather(CALM);
+
+        world.time().passMs(world.time().between(1000, 25_000));
+        Restarts.ofLeader(world, ShardKinds.LEDGER, "a");
+        world.time().passMs(startMs + PAID_WITHIN_MS - world.time().nowMs());
+
+        String status = world.client().get(PAYOUT).path("status").asString();
+        Violation.unless(status.equals("paid"), "the payout is still %s", status);
+        long paid = world.gateway().operations().stream()
+                .filter(each -> each.type() == OperationType.PAYOUT)
+                .count();
+        Violation.unless(paid == 1, "the gateway paid %s times", paid);
+    }
+}
