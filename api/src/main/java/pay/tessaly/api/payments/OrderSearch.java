@@ -1,5 +1,13 @@
 package pay.tessaly.api.payments;
 
+import pay.tessaly.api.Problem;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.placement.Splits;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.backoffice.search.Searched;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +32,7 @@ import tools.jackson.core.JsonGenerator;
 final class OrderSearch {
     private static final int DEFAULT_LIMIT = 50;
     private static final int MAX_LIMIT = 1000;
+private static final String SPLITTING = "a shard is being split";
 
     /** Together the shards are asked for at most this many pages' worth, and each for two hits at least. */
     private static final int MAX_PAGES_FETCHED = 8;
@@ -42,30 +51,39 @@ final class OrderSearch {
         /** Below what has been fetched. */
         long next;
 
-        Source(Shard shard, long before) {
+/** Who gave the last answer, if this request has had one. */
+@Nullable Searched searched;
+
+Source(Shard shard, long before) {
             this.shard = shard;
             next = before == 0 ? SearchQuery.FROM_THE_TOP : before;
         }
 
-        long unshown() {
+        /** A child that is still filling has nothing yet, and is asked again with the next page. */
+boolean isFilling() { return searched != null && searched.isFilling(); }
+
+long unshown() {
             return hits.isEmpty() ? next : hits.getFirst().place() + 1;
         }
     }
 
     private final Exchange exchange;
     private final Term term;
-    private final BiPredicate<Shard, Saga> counts;
+    
     private final List<Source> sources;
     private final int limit;
     private final int share;
     private boolean isComplete = true;
 
-    /** @param counts whether a shard's hit is wanted */
-    OrderSearch(Exchange exchange, List<Shard> shards, Term term, BiPredicate<Shard, Saga> counts) {
+/** For a list of one shard: which that was. After a split the places are another history's, so the list starts again. */
+private long listedBy;
+
+    OrderSearch(Exchange exchange, List<Shard> shards, Term term) {
         this.exchange = exchange;
         this.term = term;
-        this.counts = counts;
-        long[] places = Cursor.ofPage(exchange, shards.size()).positions();
+        
+        long[] places = (isList() ? Cursor.ofPage(exchange, 2) : Cursor.ofPageOfEach(exchange, shards)).positions();
+listedBy = isList() ? places[1] : 0;
         sources = IntStream.range(0, shards.size())
                 .mapToObj(each -> new Source(shards.get(each), places[each]))
                 .toList();
@@ -73,18 +91,21 @@ final class OrderSearch {
         share = Math.min(limit, Math.max(2, MAX_PAGES_FETCHED * limit / shards.size()));
     }
 
-    void run(Consumer<Page> then) {
+    private boolean isList() { return term.field() == Term.Field.REFUNDS_OF; }
+
+void run(Consumer<Page> then) {
         List<Source> asked = sources.stream()
-                .filter(source -> source.next != Hits.END && source.hits.size() < share)
+                .filter(source -> source.next != Hits.END && !source.isFilling() && source.hits.size() < share)
                 .toList();
         List<Shard> shards = asked.stream().map(source -> source.shard).toList();
         Consumer<List<Decoder>> take = answers -> {
-            IntStream.range(0, asked.size()).forEach(each -> take(asked.get(each), Hits.read(answers.get(each))));
+            IntStream.range(0, asked.size()).forEach(each -> take(asked.get(each), answers.get(each)));
             run(then);
         };
         if (asked.isEmpty()) {
-            then.accept(merge());
-        } else if (sources.stream().allMatch(source -> source.next == SearchQuery.FROM_THE_TOP)) {
+            requireOneOwnerEach();
+then.accept(merge());
+        } else if (!isList() && sources.stream().allMatch(source -> source.next == SearchQuery.FROM_THE_TOP)) {
             exchange.survey(shards, query(asked.getFirst()), take);
         } else {
             exchange.readApart(shards, each -> query(asked.get(each)), take);
@@ -95,10 +116,28 @@ final class OrderSearch {
         return SearchExtension.addressed(new SearchQuery(term, source.next, share - source.hits.size()));
     }
 
-    private void take(Source source, Hits answer) {
-        answer.hits().stream()
-                .filter(hit -> counts.test(source.shard, hit.saga()))
-                .forEach(source.hits::add);
+    /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */
+private void requireOneOwnerEach() {
+Splits splits = exchange.placement().splits();
+Map<Integer, Searched> byShard = new HashMap<>();
+sources.stream().map(source -> source.searched).filter(Objects::nonNull).forEach(each -> byShard.put(each.shard(), each));
+int lastAsked = sources.getLast().shard.id();
+if (!isList() && !byShard.values().stream().allMatch(each -> {
+Split origin = splits.thatMade(each.shard());
+Searched parent = origin == null ? null : byShard.get(origin.parent());
+return each.lastChild() <= lastAsked && (parent == null || each.isFilling() == (parent.lastChild() < each.shard()));
+})) { throw Problem.unavailable(SPLITTING); }
+}
+
+private void take(Source source, Decoder in) {
+Hits answer = Hits.read(in);
+Searched searched = Searched.read(in);
+if (source.searched != null && !source.searched.equals(searched)) { throw Problem.unavailable(SPLITTING); }
+source.searched = searched;
+boolean hasMoved = isList() && listedBy != 0 && listedBy != searched.shard();
+listedBy = searched.shard();
+if (hasMoved) { source.next = SearchQuery.FROM_THE_TOP; return; }
+source.hits.addAll(answer.hits());
         source.next = answer.next();
         isComplete &= answer.isComplete();
     }
@@ -115,8 +154,8 @@ final class OrderSearch {
                             source -> source.hits.getFirst().createdAtMs()))
                     .ifPresent(source -> page.add(source.hits.remove().saga()));
         }
-        long[] places = sources.stream().mapToLong(Source::unshown).toArray();
-        boolean more = sources.stream().anyMatch(source -> source.unshown() != Hits.END);
+        long[] places = isList() ? new long[] {sources.getFirst().unshown(), listedBy} : sources.stream().mapToLong(Source::unshown).toArray();
+        boolean more = sources.stream().anyMatch(source -> source.unshown() != Hits.END && !source.isFilling());
         return new Page(page, more ? new Cursor(0, places).text(exchange.placement()) : "", isComplete);
     }
 }

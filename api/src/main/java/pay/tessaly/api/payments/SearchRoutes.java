@@ -37,19 +37,18 @@ public final class SearchRoutes {
         }
     }
 
-    /** A shard that was split keeps old copies of the checkouts that it gave away. */
+    
     private static void byShopper(Exchange exchange, String shopper) {
         new OrderSearch(
                         exchange,
                         shards(exchange),
-                        new Term(Term.Field.SHOPPER, shopper),
-                        (shard, found) -> ownerOf(exchange, found.key()).id() == shard.id())
+                        new Term(Term.Field.SHOPPER, shopper))
                 .run(page -> show(exchange, page));
     }
 
-    /** A late fact's record stays behind in a split, so any shard's hit counts, and the checkout's owner shows it. */
+    /** Several records of one checkout may have the operation. */
     private static void byOperation(Exchange exchange, String operation) {
-        new OrderSearch(exchange, shards(exchange), new Term(Term.Field.OPERATION, operation), (_, _) -> true)
+        new OrderSearch(exchange, shards(exchange), new Term(Term.Field.OPERATION, operation))
                 .run(page -> showCurrent(
                         exchange,
                         page.sagas().stream().map(Saga::key).distinct().toList(),
@@ -82,7 +81,7 @@ public final class SearchRoutes {
         exchange.requireLevel(FeatureLevel.V0_3);
         exchange.read(ownerOf(exchange, id), new Query.Find(id, Query.Until.NOW, 0), _ -> {
             Shard owner = ownerOf(exchange, id);
-            new OrderSearch(exchange, List.of(owner), new Term(Term.Field.REFUNDS_OF, id), (_, _) -> true).run(page -> {
+            new OrderSearch(exchange, List.of(owner), new Term(Term.Field.REFUNDS_OF, id)).run(page -> {
                 if (!page.isComplete()) {
                     throw Problem.unavailable("the search index of this checkout's shard is catching up");
                 }

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.money.saga.Stored;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -144,8 +145,8 @@ final class Search {
             case Refund refund when term.field() == Term.Field.OPERATION -> Saga.ownerOf(refund.key());
             default -> ((Saga) subject).key();
         };
-        Saga saga = shard.find(key);
-        if (saga != null) {
+        // The history still has old copies of the checkouts that a split has taken away.
+Saga saga = shard.ownership().owns(Stored.idIn(key)) ? shard.find(key) : null; if (saga != null) {
             hits.add(new Hits.Hit(place, saga));
         }
     }

@@ -1,5 +1,8 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.engine.split.Redirect;
+import java.util.List;
+import pay.tessaly.money.saga.Ownership;
 import java.util.function.Consumer;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -23,13 +26,15 @@ public final class SearchExtension implements StateMachineExtension {
     /** Between two steps, so that catching up takes about a fifth of a reactor. */
     private static final long STEP_PAUSE_MS = 5;
 
-    private final Archive archive;
+    private final int shardId;
+private final Archive archive;
     private final Orchestrator shard;
     private final int stretchBytes;
     private final StoredRuns stored;
 
     /** @param stretchBytes how much history a run covers */
-    public SearchExtension(Archive archive, Orchestrator shard, int stretchBytes) {
+    public SearchExtension(int shardId, Archive archive, Orchestrator shard, int stretchBytes) {
+this.shardId = shardId;
         this.archive = archive;
         this.shard = shard;
         this.stretchBytes = stretchBytes;
@@ -106,13 +111,17 @@ public final class SearchExtension implements StateMachineExtension {
         }
 
         private Reply answer(SearchQuery query) {
-            return Reply.of(new Search(archive, shard, query).run(indexer, stored));
+            Ownership ownership = shard.ownership();
+Hits hits = ownership.isFilling() ? new Hits(List.of(), query.before(), true) : new Search(archive, shard, query).run(indexer, stored);
+return Reply.of(out -> { hits.write(out); new Searched(shardId, ownership.isFilling(), ownership.lastHeir()).write(out); });
         }
 
         /** A result shows a status, which mustn't be older than one that a client has seen. */
         @Override
         public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
             SearchQuery asked = SearchQuery.read(query);
+Answer elsewhere = asked.term().field() == Term.Field.REFUNDS_OF ? Redirect.ifNeeded(shard.ownership(), shardId, asked.term().text()) : null;
+if (elsewhere != null) { reply.accept(elsewhere); return; }
             barrier.await(
                     reply,
                     caughtUp -> reply.accept(

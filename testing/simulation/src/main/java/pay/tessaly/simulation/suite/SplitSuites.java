@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.support.StoriesAddUp;
+import pay.tessaly.simulation.support.SupportDesk;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -70,7 +72,8 @@ final class SplitSuites {
                                 time -> oneShard(time).withFaultyMs(1),
                                 world -> List.of(new OldCheckouts(world), new Fence(world), new ReplicasAgree(world))),
                         2),
-                new Listed(growth(9, 24), 0),
+                new Listed(new Suite("split-support", Shape::small, world -> List.of(new Faults(world), Splitter.atRandom(world), new SupportDesk(world), new ReplicasAgree(world), new StoriesAddUp(world))), 3),
+new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
 
