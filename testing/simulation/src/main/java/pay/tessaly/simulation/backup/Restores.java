@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.backup;
 
+import pay.tessaly.cluster.placement.Split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +92,9 @@ public final class Restores implements Scenario {
                 .toList();
         List<String> entriesBefore = entries();
         Map<String, Long> payableBefore = payable();
-        Copier.Copy copy = time.any(copier.copies());
+        List<Copier.Copy> midSplit = copier.copies().stream().filter(each -> each.manifest().placement().splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING)).toList();
+time.count("restores from the middle of a split", midSplit.isEmpty() ? 0 : 1);
+Copier.Copy copy = time.any(midSplit.isEmpty() ? copier.copies() : midSplit);
         Disk backup = copier.write(copy);
         world.machines().forEach(Machine::kill);
         await(world.gateway()::isIdle, "the gateway to rest");

@@ -46,14 +46,14 @@ public final class OldCheckouts implements Scenario {
             expect("authorized", "PUT", "h" + each + "?wait=9&until=authorized", order(1000, "manual"));
         }
         splitBehindTheDirectorysBack();
-        refundAll("first");
+        refundAll("first", 600);
         world.wires().censorWith((_, _, packet) -> packet);
         awaitSplits();
         splitter.askFor(4);
         awaitSplits();
         Machine dead = world.anyMachine();
         dead.kill();
-        refundAll("second");
+        refundAll("second", 200);
         for (int each = 0; each < CHECKOUTS; each++) {
             expect("completed", "POST", "h" + each + "/capture?wait=9", "");
         }
@@ -109,7 +109,8 @@ public final class OldCheckouts implements Scenario {
         Violation.unless(splitter.unfinished().isEmpty(), "%s", splitter.unfinished());
     }
 
-    private void refundAll(String id) {
+    /** @param left what may still be refunded afterwards */
+private void refundAll(String id, int left) {
         for (int each = 0; each < CHECKOUTS; each++) {
             expect("completed", "PUT", "c" + each, order(1000, "automatic"));
             Reply reused = client.await("PUT", "/v1/checkouts/c" + each, order(999, "automatic"));
@@ -117,7 +118,7 @@ public final class OldCheckouts implements Scenario {
             String refunds = "c" + each + "/refunds/";
             expect("succeeded", "PUT", refunds + id + "?wait=9", "{\"seller\": \"s\", \"amount\": 400}");
             Reply tooMuch = client.await(
-                    "PUT", "/v1/checkouts/" + refunds + "over-" + id, "{\"seller\": \"s\", \"amount\": 601}");
+                    "PUT", "/v1/checkouts/" + refunds + "over-" + id, "{\"seller\": \"s\", \"amount\": " + (left + 1) + '}');
             Violation.unless(tooMuch.text("status").equals("failed"), "a refund overshot: %s", tooMuch);
         }
     }

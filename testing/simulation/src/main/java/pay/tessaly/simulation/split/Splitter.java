@@ -12,7 +12,7 @@ import pay.tessaly.simulation.world.World;
 public final class Splitter implements Scenario {
     static final String PATH = "/v1/cluster/checkout-shards";
 
-    private static final int MAX_SHARDS = 6;
+    private static final int MAX_SPLITS = 5;
 
     private final World world;
     private int wanted;
@@ -36,7 +36,7 @@ public final class Splitter implements Scenario {
     }
 
     private void askForMore() {
-        askFor(Math.min(MAX_SHARDS, wanted + world.time().any(List.of(1, 1, 2))));
+        askFor(Math.min(world.shape().checkoutShards() + MAX_SPLITS, wanted + world.time().any(List.of(1, 1, 2))));
     }
 
     void askFor(int count) {

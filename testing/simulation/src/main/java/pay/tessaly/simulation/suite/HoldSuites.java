@@ -50,7 +50,7 @@ final class HoldSuites {
         return underFaults(world, new ExpiringHolds(world));
     }
 
-    private static List<Scenario> underFaults(World world, Scenario clients) {
+    static List<Scenario> underFaults(World world, Scenario clients) {
         return List.of(clients, new Faults(world), new Fence(world), new ReplicasAgree(world));
     }
 }

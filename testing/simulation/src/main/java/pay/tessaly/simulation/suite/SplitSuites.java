@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.legs.Marketplace;
 import pay.tessaly.simulation.support.StoriesAddUp;
 import pay.tessaly.simulation.support.SupportDesk;
 import static pay.tessaly.simulation.suite.Suites.payments;
@@ -73,6 +74,9 @@ final class SplitSuites {
                                 world -> List.of(new OldCheckouts(world), new Fence(world), new ReplicasAgree(world))),
                         2),
                 new Listed(new Suite("split-support", Shape::small, world -> List.of(new Faults(world), Splitter.atRandom(world), new SupportDesk(world), new ReplicasAgree(world), new StoriesAddUp(world))), 3),
+new Listed(new Suite("split-legs", Shape::small, world -> Stream.concat(HoldSuites.underFaults(world, Marketplace.open(world)).stream(), Stream.of(Splitter.atRandom(world))).toList()), 2),
+new Listed(new Suite("split-five", time -> Shape.small(time).withNodes(time.any(List.of(5, 6)), 0).withReplicas(5, 5), world -> standard(world, Splitter.atRandom(world))), 2),
+new Listed(new Suite("split-relays", time -> booksShape(time).withShards(40, 2).withLogSegmentBytes(1 << 20).withFaultyMs(20_000), SplitSuites::books), 0),
 new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
