@@ -27,9 +27,16 @@ public record Cursor(int turn, long[] positions) {
      * One from before a split is at the start of the new shards.
      */
     public static Cursor ofFeed(Exchange exchange, List<Shard> shards) {
-return ofEach(exchange, shards, (old, point) -> IntStream.range(0, old.positions.length)
-.allMatch(i -> old.positions[i] <= (i < shards.size() ? point.historyEnds().getOrDefault(shards.get(i).id(), 0L) : 0)));
-}
+        return ofEach(
+                exchange,
+                shards,
+                (old, point) -> IntStream.range(0, old.positions.length)
+                        .allMatch(i -> old.positions[i]
+                                <= (i < shards.size()
+                                        ? point.historyEnds()
+                                                .getOrDefault(shards.get(i).id(), 0L)
+                                        : 0)));
+    }
 
     /** The request's cursor to the next page of a list. None outlives a restore. */
     public static Cursor ofPage(Exchange exchange, int positions) {
@@ -37,19 +44,24 @@ return ofEach(exchange, shards, (old, point) -> IntStream.range(0, old.positions
     }
 
     /** Like {@link #ofPage}, with a position for each shard. Those that splits have made since are at 0. */
-public static Cursor ofPageOfEach(Exchange exchange, List<Shard> shards) { return ofEach(exchange, shards, (_, _) -> false); }
+    public static Cursor ofPageOfEach(Exchange exchange, List<Shard> shards) {
+        return ofEach(exchange, shards, (_, _) -> false);
+    }
 
-private static Cursor ofEach(Exchange exchange, List<Shard> shards, BiPredicate<Cursor, RestorePoint> survives) {
-Splits splits = exchange.placement().splits();
-int founded = (int) shards.stream().filter(shard -> splits.thatMade(shard.id()) == null).count();
-boolean grows = shards.getFirst().kind().equals(ShardKinds.CHECKOUT);
-Cursor cursor = parse(exchange, founded, grows ? Integer.MAX_VALUE : founded, survives);
-if (Arrays.stream(cursor.positions).skip(shards.size()).anyMatch(position -> position != 0)) {
-throw Problem.unavailable("this node has yet to learn of a split"); }
-return new Cursor(cursor.turn % shards.size(), Arrays.copyOf(cursor.positions, shards.size()));
-}
+    private static Cursor ofEach(Exchange exchange, List<Shard> shards, BiPredicate<Cursor, RestorePoint> survives) {
+        Splits splits = exchange.placement().splits();
+        int founded = (int) shards.stream()
+                .filter(shard -> splits.thatMade(shard.id()) == null)
+                .count();
+        boolean grows = shards.getFirst().kind().equals(ShardKinds.CHECKOUT);
+        Cursor cursor = parse(exchange, founded, grows ? Integer.MAX_VALUE : founded, survives);
+        if (Arrays.stream(cursor.positions).skip(shards.size()).anyMatch(position -> position != 0)) {
+            throw Problem.unavailable("this node has yet to learn of a split");
+        }
+        return new Cursor(cursor.turn % shards.size(), Arrays.copyOf(cursor.positions, shards.size()));
+    }
 
-private static Cursor parse(
+    private static Cursor parse(
             Exchange exchange, int positions, int mostPositions, BiPredicate<Cursor, RestorePoint> survives) {
         String text = exchange.target().parameter("after");
         if (text == null || text.isEmpty()) {

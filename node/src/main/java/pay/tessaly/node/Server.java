@@ -150,8 +150,8 @@ public final class Server {
                         EventViews::forWebhook,
                         meters.of(reactor))));
         if (books instanceof CheckoutBooks checkouts) {
-            extensions.add(new SearchExtension(shard.id(), 
-                    archive, checkouts.shard(), config.node().logSegmentBytes()));
+            extensions.add(new SearchExtension(
+                    shard.id(), archive, checkouts.shard(), config.node().logSegmentBytes()));
         }
         return extensions;
     }

@@ -1,29 +1,28 @@
 package pay.tessaly.api.payments;
 
-import pay.tessaly.api.Problem;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import pay.tessaly.cluster.placement.Split;
-import pay.tessaly.cluster.placement.Splits;
-import org.jspecify.annotations.Nullable;
-import pay.tessaly.backoffice.search.Searched;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.backoffice.search.Hits;
 import pay.tessaly.backoffice.search.SearchExtension;
 import pay.tessaly.backoffice.search.SearchQuery;
+import pay.tessaly.backoffice.search.Searched;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.saga.Saga;
 import tools.jackson.core.JsonGenerator;
@@ -32,7 +31,7 @@ import tools.jackson.core.JsonGenerator;
 final class OrderSearch {
     private static final int DEFAULT_LIMIT = 50;
     private static final int MAX_LIMIT = 1000;
-private static final String SPLITTING = "a shard is being split";
+    private static final String SPLITTING = "a shard is being split";
 
     /** Together the shards are asked for at most this many pages' worth, and each for two hits at least. */
     private static final int MAX_PAGES_FETCHED = 8;
@@ -51,39 +50,42 @@ private static final String SPLITTING = "a shard is being split";
         /** Below what has been fetched. */
         long next;
 
-/** Who gave the last answer, if this request has had one. */
-@Nullable Searched searched;
+        /** Who gave the last answer, if this request has had one. */
+        @Nullable
+        Searched searched;
 
-Source(Shard shard, long before) {
+        Source(Shard shard, long before) {
             this.shard = shard;
             next = before == 0 ? SearchQuery.FROM_THE_TOP : before;
         }
 
         /** A child that is still filling has nothing yet, and is asked again with the next page. */
-boolean isFilling() { return searched != null && searched.isFilling(); }
+        boolean isFilling() {
+            return searched != null && searched.isFilling();
+        }
 
-long unshown() {
+        long unshown() {
             return hits.isEmpty() ? next : hits.getFirst().place() + 1;
         }
     }
 
     private final Exchange exchange;
     private final Term term;
-    
+
     private final List<Source> sources;
     private final int limit;
     private final int share;
     private boolean isComplete = true;
 
-/** For a list of one shard: which that was. After a split the places are another history's, so the list starts again. */
-private long listedBy;
+    /** For a list of one shard: which that was. After a split the places are another history's, so the list starts again. */
+    private long listedBy;
 
     OrderSearch(Exchange exchange, List<Shard> shards, Term term) {
         this.exchange = exchange;
         this.term = term;
-        
+
         long[] places = (isList() ? Cursor.ofPage(exchange, 2) : Cursor.ofPageOfEach(exchange, shards)).positions();
-listedBy = isList() ? places[1] : 0;
+        listedBy = isList() ? places[1] : 0;
         sources = IntStream.range(0, shards.size())
                 .mapToObj(each -> new Source(shards.get(each), places[each]))
                 .toList();
@@ -91,9 +93,11 @@ listedBy = isList() ? places[1] : 0;
         share = Math.min(limit, Math.max(2, MAX_PAGES_FETCHED * limit / shards.size()));
     }
 
-    private boolean isList() { return term.field() == Term.Field.REFUNDS_OF; }
+    private boolean isList() {
+        return term.field() == Term.Field.REFUNDS_OF;
+    }
 
-void run(Consumer<Page> then) {
+    void run(Consumer<Page> then) {
         List<Source> asked = sources.stream()
                 .filter(source -> source.next != Hits.END && !source.isFilling() && source.hits.size() < share)
                 .toList();
@@ -104,7 +108,7 @@ void run(Consumer<Page> then) {
         };
         if (asked.isEmpty()) {
             requireOneOwnerEach();
-then.accept(merge());
+            then.accept(merge());
         } else if (!isList() && sources.stream().allMatch(source -> source.next == SearchQuery.FROM_THE_TOP)) {
             exchange.survey(shards, query(asked.getFirst()), take);
         } else {
@@ -117,27 +121,39 @@ then.accept(merge());
     }
 
     /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */
-private void requireOneOwnerEach() {
-Splits splits = exchange.placement().splits();
-Map<Integer, Searched> byShard = new HashMap<>();
-sources.stream().map(source -> source.searched).filter(Objects::nonNull).forEach(each -> byShard.put(each.shard(), each));
-int lastAsked = sources.getLast().shard.id();
-if (!isList() && !byShard.values().stream().allMatch(each -> {
-Split origin = splits.thatMade(each.shard());
-Searched parent = origin == null ? null : byShard.get(origin.parent());
-return each.lastChild() <= lastAsked && (parent == null || each.isFilling() == (parent.lastChild() < each.shard()));
-})) { throw Problem.unavailable(SPLITTING); }
-}
+    private void requireOneOwnerEach() {
+        Splits splits = exchange.placement().splits();
+        Map<Integer, Searched> byShard = new HashMap<>();
+        sources.stream()
+                .map(source -> source.searched)
+                .filter(Objects::nonNull)
+                .forEach(each -> byShard.put(each.shard(), each));
+        int lastAsked = sources.getLast().shard.id();
+        if (!isList()
+                && !byShard.values().stream().allMatch(each -> {
+                    Split origin = splits.thatMade(each.shard());
+                    Searched parent = origin == null ? null : byShard.get(origin.parent());
+                    return each.lastChild() <= lastAsked
+                            && (parent == null || each.isFilling() == (parent.lastChild() < each.shard()));
+                })) {
+            throw Problem.unavailable(SPLITTING);
+        }
+    }
 
-private void take(Source source, Decoder in) {
-Hits answer = Hits.read(in);
-Searched searched = Searched.read(in);
-if (source.searched != null && !source.searched.equals(searched)) { throw Problem.unavailable(SPLITTING); }
-source.searched = searched;
-boolean hasMoved = isList() && listedBy != 0 && listedBy != searched.shard();
-listedBy = searched.shard();
-if (hasMoved) { source.next = SearchQuery.FROM_THE_TOP; return; }
-source.hits.addAll(answer.hits());
+    private void take(Source source, Decoder in) {
+        Hits answer = Hits.read(in);
+        Searched searched = Searched.read(in);
+        if (source.searched != null && !source.searched.equals(searched)) {
+            throw Problem.unavailable(SPLITTING);
+        }
+        source.searched = searched;
+        boolean hasMoved = isList() && listedBy != 0 && listedBy != searched.shard();
+        listedBy = searched.shard();
+        if (hasMoved) {
+            source.next = SearchQuery.FROM_THE_TOP;
+            return;
+        }
+        source.hits.addAll(answer.hits());
         source.next = answer.next();
         isComplete &= answer.isComplete();
     }
@@ -154,7 +170,9 @@ source.hits.addAll(answer.hits());
                             source -> source.hits.getFirst().createdAtMs()))
                     .ifPresent(source -> page.add(source.hits.remove().saga()));
         }
-        long[] places = isList() ? new long[] {sources.getFirst().unshown(), listedBy} : sources.stream().mapToLong(Source::unshown).toArray();
+        long[] places = isList()
+                ? new long[] {sources.getFirst().unshown(), listedBy}
+                : sources.stream().mapToLong(Source::unshown).toArray();
         boolean more = sources.stream().anyMatch(source -> source.unshown() != Hits.END && !source.isFilling());
         return new Page(page, more ? new Cursor(0, places).text(exchange.placement()) : "", isComplete);
     }

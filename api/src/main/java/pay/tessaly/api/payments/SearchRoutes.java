@@ -37,12 +37,8 @@ public final class SearchRoutes {
         }
     }
 
-    
     private static void byShopper(Exchange exchange, String shopper) {
-        new OrderSearch(
-                        exchange,
-                        shards(exchange),
-                        new Term(Term.Field.SHOPPER, shopper))
+        new OrderSearch(exchange, shards(exchange), new Term(Term.Field.SHOPPER, shopper))
                 .run(page -> show(exchange, page));
     }
 

@@ -238,7 +238,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private @Nullable Answer redirect(String id) {
-        return Redirect.ifNeeded(ownership(), extension.shard().id(), id);
+        return Redirect.ofId(ownership(), extension.shard().id(), id);
     }
 
     /** A child has copies of its parent's other breaks too, which no id names. */

@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.search;
 
-import pay.tessaly.money.saga.Stored;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Stored;
 
 /**
  * Answers one query from the sagas in memory, the stretches that have no run yet, and the runs. The index only suggests
@@ -146,7 +146,8 @@ final class Search {
             default -> ((Saga) subject).key();
         };
         // The history still has old copies of the checkouts that a split has taken away.
-Saga saga = shard.ownership().owns(Stored.idIn(key)) ? shard.find(key) : null; if (saga != null) {
+        Saga saga = shard.ownership().owns(Stored.idIn(key)) ? shard.find(key) : null;
+        if (saga != null) {
             hits.add(new Hits.Hit(place, saga));
         }
     }

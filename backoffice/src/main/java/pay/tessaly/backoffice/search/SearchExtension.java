@@ -1,8 +1,6 @@
 package pay.tessaly.backoffice.search;
 
-import pay.tessaly.engine.split.Redirect;
 import java.util.List;
-import pay.tessaly.money.saga.Ownership;
 import java.util.function.Consumer;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -14,7 +12,9 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -27,14 +27,14 @@ public final class SearchExtension implements StateMachineExtension {
     private static final long STEP_PAUSE_MS = 5;
 
     private final int shardId;
-private final Archive archive;
+    private final Archive archive;
     private final Orchestrator shard;
     private final int stretchBytes;
     private final StoredRuns stored;
 
     /** @param stretchBytes how much history a run covers */
     public SearchExtension(int shardId, Archive archive, Orchestrator shard, int stretchBytes) {
-this.shardId = shardId;
+        this.shardId = shardId;
         this.archive = archive;
         this.shard = shard;
         this.stretchBytes = stretchBytes;
@@ -112,16 +112,26 @@ this.shardId = shardId;
 
         private Reply answer(SearchQuery query) {
             Ownership ownership = shard.ownership();
-Hits hits = ownership.isFilling() ? new Hits(List.of(), query.before(), true) : new Search(archive, shard, query).run(indexer, stored);
-return Reply.of(out -> { hits.write(out); new Searched(shardId, ownership.isFilling(), ownership.lastHeir()).write(out); });
+            Hits hits = ownership.isFilling()
+                    ? new Hits(List.of(), query.before(), true)
+                    : new Search(archive, shard, query).run(indexer, stored);
+            return Reply.of(out -> {
+                hits.write(out);
+                new Searched(shardId, ownership.isFilling(), ownership.lastHeir()).write(out);
+            });
         }
 
         /** A result shows a status, which mustn't be older than one that a client has seen. */
         @Override
         public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
             SearchQuery asked = SearchQuery.read(query);
-Answer elsewhere = asked.term().field() == Term.Field.REFUNDS_OF ? Redirect.ifNeeded(shard.ownership(), shardId, asked.term().text()) : null;
-if (elsewhere != null) { reply.accept(elsewhere); return; }
+            Answer elsewhere = asked.term().field() == Term.Field.REFUNDS_OF
+                    ? Redirect.ifNeeded(shard.ownership(), shardId, asked.term().text())
+                    : null;
+            if (elsewhere != null) {
+                reply.accept(elsewhere);
+                return;
+            }
             barrier.await(
                     reply,
                     caughtUp -> reply.accept(

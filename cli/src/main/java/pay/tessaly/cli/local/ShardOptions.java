@@ -6,7 +6,10 @@ import picocli.CommandLine.Option;
 
 /** The shard and replica counts of a new cluster. */
 public final class ShardOptions {
-    @Option(names = "--checkout-shards", paramLabel = "N", description = "Default: chosen to suit the cluster.")
+    @Option(
+            names = "--checkout-shards",
+            paramLabel = "N",
+            description = "Default: chosen to suit the cluster, and split as it grows.")
     private @Nullable Integer checkoutShards;
 
     @Option(names = "--ledger-shards", paramLabel = "N", description = "Default: chosen to suit the cluster.")

@@ -18,7 +18,8 @@ public final class ShardKinds {
 
     private static final int MAX_CHECKOUT_SHARDS = 2048;
 
-    public static final List<SplitPlanner.Kind> SPLITTABLE = List.of(new SplitPlanner.Kind(CHECKOUT, MAX_CHECKOUT_SHARDS));
+    public static final List<SplitPlanner.Kind> SPLITTABLE =
+            List.of(new SplitPlanner.Kind(CHECKOUT, MAX_CHECKOUT_SHARDS));
 
     private ShardKinds() {}
 

@@ -11,10 +11,11 @@ public final class Redirect {
 
     /** @param key starts with the id. It is null for a call about no one id */
     public static @Nullable Answer ifNeeded(Ownership ownership, int shard, @Nullable String key) {
-        if (key == null || ownership.isWhole()) {
-            return null;
-        }
-        String id = Stored.idIn(key);
+        return key == null || ownership.isWhole() ? null : ofId(ownership, shard, Stored.idIn(key));
+    }
+
+    /** For an id of the gateway's too, which may have any characters. */
+    public static @Nullable Answer ofId(Ownership ownership, int shard, String id) {
         return ownership.owns(id) ? null : new Answer.Moved(Math.max(shard, ownership.heirOf(id)));
     }
 }

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.backup;
 
-import pay.tessaly.cluster.placement.Split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -92,9 +92,12 @@ public final class Restores implements Scenario {
                 .toList();
         List<String> entriesBefore = entries();
         Map<String, Long> payableBefore = payable();
-        List<Copier.Copy> midSplit = copier.copies().stream().filter(each -> each.manifest().placement().splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING)).toList();
-time.count("restores from the middle of a split", midSplit.isEmpty() ? 0 : 1);
-Copier.Copy copy = time.any(midSplit.isEmpty() ? copier.copies() : midSplit);
+        List<Copier.Copy> midSplit = copier.copies().stream()
+                .filter(each -> each.manifest().placement().splits().all().stream()
+                        .anyMatch(split -> split.stage() == Split.Stage.FILLING))
+                .toList();
+        time.count("restores from the middle of a split", midSplit.isEmpty() ? 0 : 1);
+        Copier.Copy copy = time.any(midSplit.isEmpty() ? copier.copies() : midSplit);
         Disk backup = copier.write(copy);
         world.machines().forEach(Machine::kill);
         await(world.gateway()::isIdle, "the gateway to rest");

@@ -38,8 +38,9 @@ public final class Growth implements Scenario {
         return why.isEmpty() && leaders().size() < nodes ? "some nodes lead nothing: " + leaders() : why;
     }
 
+    /** In a large cluster the ledger's leader is spared checkout shards, so both kinds count. */
     private Map<String, Long> leaders() {
-        return world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).stream()
+        return ShardKinds.shards(world.placement().orElseThrow()).stream()
                 .collect(Collectors.groupingBy(shard -> shard.node(shard.preferred()), Collectors.counting()));
     }
 

@@ -110,7 +110,7 @@ public final class OldCheckouts implements Scenario {
     }
 
     /** @param left what may still be refunded afterwards */
-private void refundAll(String id, int left) {
+    private void refundAll(String id, int left) {
         for (int each = 0; each < CHECKOUTS; each++) {
             expect("completed", "PUT", "c" + each, order(1000, "automatic"));
             Reply reused = client.await("PUT", "/v1/checkouts/c" + each, order(999, "automatic"));
@@ -118,7 +118,9 @@ private void refundAll(String id, int left) {
             String refunds = "c" + each + "/refunds/";
             expect("succeeded", "PUT", refunds + id + "?wait=9", "{\"seller\": \"s\", \"amount\": 400}");
             Reply tooMuch = client.await(
-                    "PUT", "/v1/checkouts/" + refunds + "over-" + id, "{\"seller\": \"s\", \"amount\": " + (left + 1) + '}');
+                    "PUT",
+                    "/v1/checkouts/" + refunds + "over-" + id,
+                    "{\"seller\": \"s\", \"amount\": " + (left + 1) + '}');
             Violation.unless(tooMuch.text("status").equals("failed"), "a refund overshot: %s", tooMuch);
         }
     }

@@ -36,7 +36,9 @@ public final class Splitter implements Scenario {
     }
 
     private void askForMore() {
-        askFor(Math.min(world.shape().checkoutShards() + MAX_SPLITS, wanted + world.time().any(List.of(1, 1, 2))));
+        askFor(Math.min(
+                world.shape().checkoutShards() + MAX_SPLITS,
+                wanted + world.time().any(List.of(1, 1, 2))));
     }
 
     void askFor(int count) {

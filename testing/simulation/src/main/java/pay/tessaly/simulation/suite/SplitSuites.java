@@ -1,8 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.legs.Marketplace;
-import pay.tessaly.simulation.support.StoriesAddUp;
-import pay.tessaly.simulation.support.SupportDesk;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -14,6 +11,7 @@ import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.fault.RollingUpgrade;
+import pay.tessaly.simulation.legs.Marketplace;
 import pay.tessaly.simulation.payments.ExpiringHolds;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
@@ -23,6 +21,8 @@ import pay.tessaly.simulation.split.OldCheckouts;
 import pay.tessaly.simulation.split.SplitAmbush;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.support.StoriesAddUp;
+import pay.tessaly.simulation.support.SupportDesk;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -73,11 +73,44 @@ final class SplitSuites {
                                 time -> oneShard(time).withFaultyMs(1),
                                 world -> List.of(new OldCheckouts(world), new Fence(world), new ReplicasAgree(world))),
                         2),
-                new Listed(new Suite("split-support", Shape::small, world -> List.of(new Faults(world), Splitter.atRandom(world), new SupportDesk(world), new ReplicasAgree(world), new StoriesAddUp(world))), 3),
-new Listed(new Suite("split-legs", Shape::small, world -> Stream.concat(HoldSuites.underFaults(world, Marketplace.open(world)).stream(), Stream.of(Splitter.atRandom(world))).toList()), 2),
-new Listed(new Suite("split-five", time -> Shape.small(time).withNodes(time.any(List.of(5, 6)), 0).withReplicas(5, 5), world -> standard(world, Splitter.atRandom(world))), 2),
-new Listed(new Suite("split-relays", time -> booksShape(time).withShards(40, 2).withLogSegmentBytes(1 << 20).withFaultyMs(20_000), SplitSuites::books), 0),
-new Listed(growth(9, 24), 1),
+                new Listed(
+                        new Suite(
+                                "split-support",
+                                Shape::small,
+                                world -> List.of(
+                                        new Faults(world),
+                                        Splitter.atRandom(world),
+                                        new SupportDesk(world),
+                                        new ReplicasAgree(world),
+                                        new StoriesAddUp(world))),
+                        3),
+                new Listed(
+                        new Suite(
+                                "split-legs",
+                                Shape::small,
+                                world -> Stream.concat(
+                                                HoldSuites.underFaults(world, Marketplace.open(world)).stream(),
+                                                Stream.of(Splitter.atRandom(world)))
+                                        .toList()),
+                        2),
+                new Listed(
+                        new Suite(
+                                "split-five",
+                                time -> Shape.small(time)
+                                        .withNodes(time.any(List.of(5, 6)), 0)
+                                        .withReplicas(5, 5),
+                                world -> standard(world, Splitter.atRandom(world))),
+                        2),
+                new Listed(
+                        new Suite(
+                                "split-relays",
+                                time -> booksShape(time)
+                                        .withShards(40, 2)
+                                        .withLogSegmentBytes(1 << 20)
+                                        .withFaultyMs(20_000),
+                                SplitSuites::books),
+                        0),
+                new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
 
