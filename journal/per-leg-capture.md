@@ -49,13 +49,15 @@ legs finish together, so both are off for these checkouts. A leg takes four comm
 `workloads/marketplace.json` has the faults of `faults.json`, and these orders on top. They are a second kind of client with an audit of their own,
 since the audit's tables know one amount and one end for each checkout. They share the checkouts' sellers, so that payouts meet pending funds.
 
-Both runs were at a base of 300, on 32 cores with a load average of about 90.
+All runs were at a base of 300, on 32 cores with a load average of 85 to 150.
 
 | Run | Serving again after the last kill | Last checkout final | Verdict |
 | --- | --- | --- | --- |
 | Before 3-D Secure existed | 20 s after the heal | 62.6 s | **Fail**: five ordinary checkouts were compensated late. Every other promise held |
 | All flows | 11 s | 55.1 s | Pass |
+| All flows, on a later build | 20 s | 62.3 s | **Fail**: 17 were late. Every other promise held |
 
-No change was made for the failure, so the second run doesn't answer it. Both needed 43 to 44 s once they served. For the first 35 s of those about 300 outcomes
+No change was made for the failure, so the pass doesn't answer it. Each run needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
 stayed unknown. That fits refunds and reversals that meet a stored 500: a new leader outwaits each afresh before it takes a new key. So after a
-crash of every node the minute holds only if they serve within about 16 s. A proof that survived the crash would widen that.
+crash of every node the minute holds only if they serve within about 16 s. A leader could commit that it has stopped sending, so that a restarted
+node counts the wait from its own start. That isn't built, and wouldn't help a call whose 500 was never seen before the crash.
