@@ -248,3 +248,22 @@ test("a read-only key sees every page and is offered no action", async () => {
   }
   assert.equal(await page.getByRole("button", { name: "Start a run" }).count(), 0);
 });
+
+test("a support key finds an order by its shopper, and gives back all of it", async () => {
+  const legs = [{ seller: "told", amount: 700 }];
+  const order = { shopper: "teller", currency: "USD", payment_method: "tok_hidden", metadata: { cart: MARKUP }, legs };
+  await api("PUT", "/v1/checkouts/told?wait=60", order);
+  await press("Sign out");
+  await signIn((await api("POST", "/v1/keys", { name: "desk", scope: "support" })).key);
+  await page.getByLabel("Checkout id").fill("teller");
+  await page.keyboard.press("Enter");
+  await page.getByRole("link", { name: "told" }).click();
+  await see(MARKUP);
+  await press("Give back all");
+  await page.getByLabel("Reason").fill("never came");
+  await press("Give back all");
+  await see("$7.00 refunded");
+  await page.getByRole("row").filter({ hasText: "never came" }).filter({ hasText: "desk" }).waitFor();
+  assert.equal(await page.getByText("tok_hidden").count(), 0);
+  assert.equal(await page.getByRole("link", { name: "Ledger" }).count(), 0);
+});

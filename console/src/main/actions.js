@@ -1,12 +1,12 @@
 // Everything that moves money.
 
-/** @import { Amount, Break, Checkout, Entry, Leg, Transfer } from "./types.js" */
+/** @import { Amount, Break, Checkout, Leg, Transfer } from "./types.js" */
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
 import { minorUnits, money, words } from "./format.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
-import { returned } from "./refunded.js";
+import { leftOf } from "./refunded.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
 export const may = (scope) => session.scope === "admin" || session.scope === scope;
@@ -39,8 +39,8 @@ async function outcome(noun, { amount, currency, status, reason = "" }, left) {
   return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
 }
 
-/** @type {(checkout: Checkout, entries: Entry[]) => void} */
-export function refund({ id, legs, currency }, entries) {
+/** @type {(checkout: Checkout) => void} */
+export function refund({ id, legs, currency }) {
   const once = new Once("refund", id, (refund) => url`/v1/checkouts/${id}/refunds/${refund}?wait=5`);
   const typed = once.doubt()?.typed;
   const sellers = choice(
@@ -48,7 +48,7 @@ export function refund({ id, legs, currency }, entries) {
     "seller",
     legs
       .filter((leg) => leg.status === "captured")
-      .map((leg) => [leg.seller, `${leg.seller} (${money(returned(leg, entries).left, currency)} left)`]),
+      .map((leg) => [leg.seller, `${leg.seller} (${money(leftOf(leg), currency)} left)`]),
     typed?.seller,
   );
   ask(
@@ -56,20 +56,52 @@ export function refund({ id, legs, currency }, entries) {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion. A refund can't be undone.",
       verb: "Refund",
-      fields: [doubtAbout(once), sellers, input(`Amount in ${currency}`, "amount", typed?.amount)],
+      fields: [
+        doubtAbout(once),
+        sellers,
+        input(`Amount in ${currency}`, "amount", typed?.amount),
+        reasonField(typed?.reason),
+      ],
     },
     async (field) => {
-      const [seller, amount] = [field("seller"), field("amount")];
+      const [seller, amount, reason] = [field("seller"), field("amount"), field("reason")];
       const left = async () => {
-        /** @type {{entries: Entry[]}} */
-        const now = await get(url`/v1/checkouts/${id}/entries`);
-        return returned(/** @type {Leg} */ (legs.find((leg) => leg.seller === seller)), now.entries).left;
+        /** @type {Checkout} */
+        const now = await get(url`/v1/checkouts/${id}`);
+        return leftOf(/** @type {Leg} */ (now.legs.find((leg) => leg.seller === seller)));
       };
       return outcome(
         "Refund",
-        await once.send({ seller, amount }, { seller, amount: minorUnits(amount, currency) }),
+        await once.send(
+          { seller, amount, reason },
+          { seller, amount: minorUnits(amount, currency), refund_reason: reason },
+        ),
         left,
       );
+    },
+  );
+}
+
+/** @param {string} [typed] */
+const reasonField = (typed) => input("Reason (optional)", "reason", typed, false);
+
+/** @param {Checkout} checkout */
+export function refundAll({ id, currency }) {
+  const once = new Once("refund", `${id}/all`, (refund) => url`/v1/checkouts/${id}/full-refunds/${refund}?wait=5`);
+  ask(
+    {
+      title: `Refund all that remains of ${id}`,
+      lead: "Each seller's leg gets a refund of what it has left. That can't be undone.",
+      verb: "Give back all",
+      fields: [doubtAbout(once), reasonField(once.doubt()?.typed.reason)],
+    },
+    async (field) => {
+      /** @type {Transfer} */
+      const made = await once.send({ reason: field("reason") }, { refund_reason: field("reason") });
+      if (made.status === "failed") {
+        throw new Error("the gateway declined some of it; the list of refunds shows which");
+      }
+      return outcome("Refund", { ...made, currency }, async () => 0);
     },
   );
 }

@@ -24,9 +24,9 @@ export async function perform(action) {
   dispatchEvent(new Event(CHANGED));
 }
 
-/** @type {(label: string, name: string, value?: string) => Element} */
-export const input = (label, name, value) =>
-  h("label.field", {}, label, h("input", { name, value, required: true, autocomplete: "off" }));
+/** @type {(label: string, name: string, value?: string, required?: boolean) => Element} */
+export const input = (label, name, value, required = true) =>
+  h("label.field", {}, label, h("input", { name, value, required, autocomplete: "off" }));
 
 /** @type {(label: string, name: string, labels: [value: string, label: string][], chosen?: string) => Element} */
 export const choice = (label, name, labels, chosen) =>

@@ -40,12 +40,12 @@ function cancel({ id }, { seller }) {
 
 /** @type {(checkout: Timeline, leg: Leg) => Child} */
 export const legActions = (checkout, leg) =>
-  may("checkout") &&
+  (may("checkout") || may("support")) &&
   checkout.phase === "held" &&
   leg.status === "pending" &&
   h(
     "div.actions",
     {},
-    button("Capture leg", () => capture(checkout, leg)),
+    may("checkout") && button("Capture leg", () => capture(checkout, leg)),
     button("Cancel leg", () => cancel(checkout, leg)),
   );

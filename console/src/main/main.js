@@ -29,7 +29,7 @@ const MAX_HOVER_DELAYS = 4;
 await requireSession();
 
 /** @type {Page[]} */
-const pages = [
+const allPages = [
   { name: "overview", everyMs: 1000, show: overviewPage },
   { name: "checkouts", everyMs: 2000, show: (place) => (place.id ? checkoutPage(place) : checkoutsPage(place)) },
   { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage(place)) },
@@ -39,8 +39,10 @@ const pages = [
   { name: "cluster", everyMs: 2000, show: clusterPage },
 ];
 if (session.sandbox) {
-  pages.push({ name: "sandbox", everyMs: 1000, show: sandboxPage });
+  allPages.push({ name: "sandbox", everyMs: 1000, show: sandboxPage });
 }
+const isSupport = session.scope === "support";
+const pages = allPages.filter(({ name }) => !isSupport || name === "checkouts");
 
 const menu = h("nav.menu", { "aria-label": "Pages" });
 const trouble = h("div", { role: "alert" });
@@ -48,7 +50,7 @@ const content = h("div.page");
 const finder = /** @type {HTMLInputElement} */ (
   h("input", {
     name: "id",
-    placeholder: "Find a checkout by its id",
+    placeholder: "Checkout, shopper or gateway id",
     "aria-label": "Checkout id",
     required: true,
     autocomplete: "off",
@@ -62,7 +64,7 @@ let timer = 0;
 function locate() {
   const [path = "", query] = location.hash.slice(1).split("?");
   const [, name, id = ""] = path.split("/");
-  return { page: pages.find((each) => each.name === (name || "overview")), id, query: new URLSearchParams(query) };
+  return { page: pages.find((each) => each.name === (name || pages[0]?.name)), id, query: new URLSearchParams(query) };
 }
 
 async function refresh() {
@@ -141,7 +143,7 @@ document.body.replaceChildren(
       "header.top",
       {},
       form("finder", find, icon("search"), finder),
-      session.sandbox && h("a.badge.warn", { href: "#/sandbox" }, "Sandbox: no real money moves"),
+      session.sandbox && h("a.badge.warn", { href: isSupport ? "#/" : "#/sandbox" }, "Sandbox: no real money moves"),
     ),
     trouble,
     content,
@@ -152,5 +154,5 @@ addEventListener("hashchange", navigate);
 addEventListener(CHANGED, refresh);
 document.addEventListener("visibilitychange", refresh);
 // This keeps the charts whole while other pages are open. A failure shows on the page that needs the answer.
-setInterval(() => document.hidden || takePulse().catch(() => {}), PULSE_MS);
+setInterval(() => document.hidden || isSupport || takePulse().catch(() => {}), PULSE_MS);
 navigate();

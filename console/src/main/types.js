@@ -36,7 +36,8 @@
  * @property {{entries: number, lag_ms: number}} outbox
  */
 
-/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, capture?: {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean}} Leg */
+/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, capture?: {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, decline_code?: string}} Leg */
+/** @typedef {Transfer & {seller: string, decline_code?: string, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
 
 /**
  * @typedef {object} Checkout
@@ -45,7 +46,10 @@
  * @property {string} [reason]
  * @property {string} shopper
  * @property {string} currency
- * @property {string} payment_method
+ * @property {string} [payment_method]
+ * @property {string} [decline_code]
+ * @property {number} [refunded]
+ * @property {Record<string, string>} [metadata]
  * @property {string} capture
  * @property {number} total
  * @property {boolean} [per_leg]

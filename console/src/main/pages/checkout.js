@@ -1,15 +1,17 @@
 /** @import { Child } from "../dom.js" */
-/** @import { Entry, Leg, Place, Timeline } from "../types.js" */
-import { may, refund, signal } from "../actions.js";
-import { Problem, call, get, url } from "../api.js";
+/** @import { Entry, Leg, Place, Refund, Timeline } from "../types.js" */
+import { may, refund, refundAll, signal } from "../actions.js";
+import { Problem, call, get, session, url } from "../api.js";
 import { perform } from "../dialog.js";
 import { h } from "../dom.js";
 import { duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
-import { badge, button, code, empty, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
-import { returned } from "../refunded.js";
+import { badge, button, code, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
+import { leftOf, waitingOf } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
+import { labels, readRefunds, refundsSection } from "./refunds.js";
+import { searchPage } from "./search.js";
 import { timeline } from "./timeline.js";
 
 /** The page mustn't wait for the ledger: a silent one may be why the checkout is stuck. */
@@ -35,10 +37,10 @@ function why({ id, waiting }) {
   );
 }
 
-/** @type {(checkout: Timeline, entries: Entry[]) => Element[]} */
-const waitingRefunds = ({ legs, currency }, entries) =>
+/** @type {(checkout: Timeline, refunds: Refund[]) => Element[]} */
+const waitingRefunds = ({ legs, currency }, refunds) =>
   legs
-    .map((leg) => ({ seller: leg.seller, amount: returned(leg, entries).waiting }))
+    .map((leg) => ({ seller: leg.seller, amount: waitingOf(leg, refunds) }))
     .filter(({ amount }) => amount > 0)
     .map(({ seller, amount }) =>
       notice(
@@ -48,11 +50,14 @@ const waitingRefunds = ({ legs, currency }, entries) =>
       ),
     );
 
-/** @type {(leg: Leg, entries: Entry[], currency: string) => Child} */
-function legStatus(leg, entries, currency) {
-  const { refunded, chargedBack, left } = returned(leg, entries);
+/** @type {(leg: Leg, refunds: Refund[], currency: string) => Child} */
+function legStatus(leg, refunds, currency) {
+  const refunded = (leg.refunded ?? 0) - waitingOf(leg, refunds);
+  const chargedBack = leg.charged_back ?? 0;
+  const left = leftOf(leg);
   return [
     badge(leg.status),
+    leg.decline_code && h("div", {}, code(leg.decline_code)),
     leg.capture && leg.capture.amount < leg.amount && h("div.quiet", {}, `reduced from ${money(leg.amount, currency)}`),
     refunded > 0 && h("div.quiet", {}, `${money(refunded, currency)} refunded`),
     chargedBack > 0 && h("div.quiet", {}, `${money(chargedBack, currency)} charged back`),
@@ -60,14 +65,14 @@ function legStatus(leg, entries, currency) {
   ];
 }
 
-/** @type {(checkout: Timeline, entries: Entry[]) => Child} */
-function legs(checkout, entries) {
+/** @type {(checkout: Timeline, refunds: Refund[]) => Child} */
+function legs(checkout, refunds) {
   const { currency } = checkout;
   /** @type {(part: (sold: {amount: number, fee: number, tax: number}) => number) => (leg: Leg) => string} */
   const sold = (part) => (leg) => money(part(leg.capture ?? leg), currency);
   return table(checkout.legs, [
     ["Seller", (leg) => sellerLink(leg.seller)],
-    ["Status", (leg) => h("div", {}, legStatus(leg, entries, currency), legActions(checkout, leg)), "wide"],
+    ["Status", (leg) => h("div", {}, legStatus(leg, refunds, currency), legActions(checkout, leg)), "wide"],
     ["Amount", sold((leg) => leg.amount), "number"],
     ["Fee", sold((leg) => leg.fee), "number"],
     ["Tax", sold((leg) => leg.tax), "number"],
@@ -92,15 +97,22 @@ function postings(entries) {
   );
 }
 
-/** @type {(checkout: Timeline, entries: Entry[]) => Child} */
-const actions = (checkout, entries) =>
-  may("checkout") && [
+/** @type {(checkout: Timeline) => Child} */
+const actions = (checkout) =>
+  (may("checkout") || may("support")) && [
     !checkout.per_leg && checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
     !checkout.per_leg &&
       checkout.phase === "held" &&
+      may("checkout") &&
       button("Capture", () => signal(checkout.id, "capture"), "primary"),
     (checkout.status === "completed" || (checkout.per_leg && checkout.legs.some((leg) => leg.status === "captured"))) &&
-      button("Refund", () => refund(checkout, entries)),
+      checkout.legs.some((leg) => leg.status === "captured" && leftOf(leg) > 0) &&
+      h(
+        "div.actions",
+        {},
+        button("Give back all", () => refundAll(checkout)),
+        button("Refund", () => refund(checkout)),
+      ),
   ];
 
 /** @type {(id: string) => Promise<{entries: Entry[], failure?: unknown}>} */
@@ -111,27 +123,31 @@ const readEntries = (id) =>
   ]).catch((failure) => ({ entries: [], failure }));
 
 /** @param {Place} place */
-export async function checkoutPage({ id }) {
+export async function checkoutPage({ id, query }) {
   /** @type {Timeline} */
   let checkout;
   try {
     checkout = await get(url`/v1/checkouts/${id}/timeline`);
   } catch (failure) {
     if (failure instanceof Problem && failure.status === 404) {
-      return [empty("No checkout has this id", [code(id), " was never saved. Ids are case-sensitive."])];
+      return searchPage(id, query);
     }
     throw failure;
   }
-  const { entries, failure } = await readEntries(id);
+  const seesLedger = session.scope !== "support";
+  const [{ entries, failure }, list] = await Promise.all([
+    seesLedger ? readEntries(id) : { entries: [], failure: undefined },
+    readRefunds(id),
+  ]);
   const funds = await pendingOfCheckout(checkout, entries);
   return [
     h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
     heading(
       [money(checkout.total, checkout.currency), quiet(checkout.currency), badge(checkout.status)],
       code(checkout.id),
-      actions(checkout, entries),
+      actions(checkout),
     ),
-    h("div", {}, why(checkout), waitingRefunds(checkout, entries)),
+    h("div", {}, why(checkout), waitingRefunds(checkout, list.refunds)),
     h(
       "div.columns",
       {},
@@ -139,22 +155,26 @@ export async function checkoutPage({ id }) {
         "div",
         {},
         section("Timeline", null, timeline(checkout, entries)),
-        section("Legs", null, legs(checkout, entries)),
+        section("Legs", null, legs(checkout, list.refunds)),
+        refundsSection(checkout, list),
         funds,
-        section(
-          "Ledger entries",
-          null,
-          failure ? notice("warn", "The entries can't be read now", sentence(failure)) : postings(entries),
-        ),
+        seesLedger &&
+          section(
+            "Ledger entries",
+            null,
+            failure ? notice("warn", "The entries can't be read now", sentence(failure)) : postings(entries),
+          ),
       ),
       section(
         "Details",
         null,
         facts({
-          Shopper: checkout.shopper,
-          "Payment method": code(checkout.payment_method),
+          Shopper: h("a", { href: url`#/checkouts?find=${checkout.shopper}` }, checkout.shopper),
+          "Payment method": checkout.payment_method && code(checkout.payment_method),
           Capture: checkout.per_leg ? "Leg by leg" : words(checkout.capture),
           "Reason for compensation": checkout.reason && words(checkout.reason),
+          "Decline code": checkout.decline_code && code(checkout.decline_code),
+          Metadata: labels(checkout.metadata),
           Created: `${time(checkout.created_at)} UTC`,
           "Times out": checkout.times_out_at && `${time(checkout.times_out_at)} UTC`,
           Shard: h("a", { href: `#/cluster?shard=${checkout.shard}` }, `Shard ${checkout.shard}`),

@@ -1,5 +1,5 @@
 /** @import { Checkout, CheckoutList, Place, TransferList } from "../types.js" */
-import { get, url } from "../api.js";
+import { get, session, url } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, plural, time, words } from "../format.js";
 import {
@@ -16,6 +16,7 @@ import {
   table,
   tabs,
 } from "../parts.js";
+import { searchPage } from "./search.js";
 
 /** @type {Record<string, string>} */
 export const CAUSES = {
@@ -54,7 +55,7 @@ const recentTable = ({ checkouts }) =>
     ],
     empty(
       "No checkout has finished lately",
-      "A shard's leader remembers its last few. Older ones can be found by their id.",
+      "A shard's leader remembers its last few. Older ones can be found by their id or shopper.",
     ),
   );
 
@@ -95,12 +96,16 @@ const transferSection = ({ transfers, total, silent_shards }) =>
 
 /** @param {Place} place */
 export async function checkoutsPage({ query }) {
+  const term = query.get("find");
+  if (term) {
+    return searchPage(term, query);
+  }
   const showsStuck = query.get("show") === "stuck";
   const forS = query.get("for_s") ?? "10";
   /** @type {[CheckoutList, TransferList | false]} */
   const [list, transfers] = await Promise.all([
     get(showsStuck ? url`/v1/stuck-checkouts?for_s=${forS}` : "/v1/recent-checkouts?limit=25"),
-    showsStuck && get(url`/v1/stuck-transfers?for_s=${forS}`),
+    showsStuck && session.scope !== "support" && get(url`/v1/stuck-transfers?for_s=${forS}`),
   ]);
   const ages = Object.entries(AGES).map(([label, seconds]) =>
     h("a.chip", { href: here({ for_s: seconds }), "aria-current": seconds === forS && "true" }, label),

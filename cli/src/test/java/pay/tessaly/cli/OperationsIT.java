@@ -75,13 +75,16 @@ class OperationsIT {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # scope,   checkout, its read, books, payout, keys
-            checkout,  200,      200,      403,   403,    403
-            finance,   403,      200,      200,   200,    403
-            read-only, 403,      200,      200,   403,    403
-            admin,     200,      200,      200,   200,    200
+            # scope,   checkout, its read, books, payout, keys, refund, search, metrics
+            checkout,  200,      200,      403,   403,    403,  200,    403,    403
+            support,   403,      200,      403,   403,    403,  200,    200,    403
+            finance,   403,      200,      200,   200,    403,  403,    200,    200
+            read-only, 403,      200,      200,   403,    403,  403,    200,    200
+            metrics,   403,      403,      403,   403,    403,  403,    403,    200
+            admin,     200,      200,      200,   200,    200,  200,    200,    200
             """)
-    void aKeyDoesWhatItsScopeAllows(String scope, int checkout, int read, int books, int payout, int keys)
+    void aKeyDoesWhatItsScopeAllows(
+            String scope, int checkout, int read, int books, int payout, int keys, int refund, int search, int metrics)
             throws Exception {
         admin.require("PUT", "/v1/checkouts/scoped?wait=20", ORDER);
         AdminClient holder = new AdminClient(url(0), createKey("scope-" + scope, scope));
@@ -91,9 +94,12 @@ class OperationsIT {
                         holder.get("/v1/checkouts/scoped/entries"),
                         holder.get("/v1/trial-balance"),
                         holder.send("PUT", "/v1/sellers/s-2/payouts/p-1", "{\"currency\": \"USD\", \"amount\": 1}"),
-                        holder.get("/v1/keys")))
+                        holder.get("/v1/keys"),
+                        holder.send("PUT", "/v1/checkouts/scoped/full-refunds/f?wait=20", "{}"),
+                        holder.get("/v1/search/checkouts?shopper=u"),
+                        holder.get("/metrics")))
                 .extracting(AdminClient.Answer::status)
-                .containsExactly(checkout, read, books, books, payout, keys);
+                .containsExactly(checkout, read, books, books, payout, keys, refund, search, metrics);
     }
 
     @Test

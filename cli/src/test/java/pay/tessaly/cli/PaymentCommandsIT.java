@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -27,6 +28,7 @@ import pay.tessaly.client.Debt;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Refund;
+import pay.tessaly.client.RefundNote;
 import pay.tessaly.client.Tessaly;
 import pay.tessaly.client.Wait;
 import tools.jackson.databind.json.JsonMapper;
@@ -179,6 +181,46 @@ class PaymentCommandsIT {
         assertThat(tpay(1, "balance s-0 --url " + urls))
                 .as("the saved key isn't sent to an address that someone typed")
                 .contains("set TPAY_KEY");
+    }
+
+    @Test
+    void supportFindsAnOrderAndRefundsWhatRemains() throws Exception {
+        tpay(
+                0,
+                "checkout create told --shopper teller --currency USD --token tok --leg t-2:500 --leg t-1:300 --metadata cart=7");
+        tpay(0, "checkout refund told r --seller t-2 --amount 100 --reason late");
+        assertThat(tpay(0, "checkout refund-all told f --seller t-2")).containsPattern("amount: +400");
+        assertThat(tpay(0, "checkout refunds told")).containsPattern("r +succeeded +t-2 +100 +admin +late");
+        assertThat(tpay(0, "checkout find --shopper teller")).containsPattern("told +completed +teller +USD +500");
+        assertThat(tpay(2, "checkout find")).contains("--shopper");
+        assertThat(tpay(1, BUY.formatted("poor", "tok_decline", "t-1:1")))
+                .containsPattern("decline code: +issuer_declined");
+
+        String operation = JsonMapper.shared()
+                .readTree(tpay(0, "checkout timeline told --json"))
+                .at("/operations/0/gateway_operation")
+                .asString();
+        String supportKey = tpay(0, "keys create desk --scope support")
+                .lines()
+                .filter(line -> line.startsWith("tpk_"))
+                .findFirst()
+                .orElseThrow();
+        try (Tessaly desk =
+                new Tessaly(Stream.of(urls.split(",")).map(URI::create).toList(), supportKey)) {
+            Checkout found = desk.findByOperation(operation).checkouts().getFirst();
+            assertThat(found.metadata()).isEqualTo(Map.of("cart", "7"));
+            assertThat(found.legs()).extracting(Checkout.Leg::refunded).containsExactly(500L, 0L);
+            assertThat(desk.refundAll("told", "g", RefundNote.because("lost"), WAIT)
+                            .refunds())
+                    .extracting(Refund::id, Refund::amount, Refund::key, Refund::refundReason)
+                    .containsExactly(tuple("g.all-1", 300L, "desk", "lost"));
+            assertThat(desk.refundAll("told", "h", RefundNote.NONE, WAIT).amount())
+                    .isZero();
+            assertThat(desk.listRefunds("told")).hasSize(3);
+            assertThat(desk.findByShopper("teller", "").checkouts())
+                    .extracting(Checkout::refunded)
+                    .containsExactly(800L);
+        }
     }
 
     @Test

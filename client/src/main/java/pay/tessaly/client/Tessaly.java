@@ -2,6 +2,7 @@ package pay.tessaly.client;
 
 import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -69,12 +70,57 @@ public final class Tessaly implements AutoCloseable {
 
     public Refund createRefund(String checkout, String id, String seller, long amount, Wait wait)
             throws TessalyException, InterruptedException {
-        String body = JSON.writeValueAsString(Map.of("seller", seller, "amount", amount));
+        return createRefund(checkout, id, seller, amount, RefundNote.NONE, wait);
+    }
+
+    public Refund createRefund(String checkout, String id, String seller, long amount, RefundNote note, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = note.toJson(Map.of("seller", seller, "amount", amount));
         return call("PUT", Paths.refund(checkout, id), "", body, wait, Refund.class);
     }
 
     public Refund getRefund(String checkout, String id, Wait wait) throws TessalyException, InterruptedException {
         return call("GET", Paths.refund(checkout, id), "", "", wait, Refund.class);
+    }
+
+    /** Gives back all that remains of the order. */
+    public FullRefund refundAll(String checkout, String id, RefundNote note, Wait wait)
+            throws TessalyException, InterruptedException {
+        return call("PUT", Paths.fullRefund(checkout, id), "", note.toJson(Map.of()), wait, FullRefund.class);
+    }
+
+    /** Gives back all that remains of one seller's leg. */
+    public FullRefund refundAll(String checkout, String id, String seller, RefundNote note, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = note.toJson(Map.of("seller", seller));
+        return call("PUT", Paths.fullRefund(checkout, id), "", body, wait, FullRefund.class);
+    }
+
+    public FullRefund getFullRefund(String checkout, String id, Wait wait)
+            throws TessalyException, InterruptedException {
+        return call("GET", Paths.fullRefund(checkout, id), "", "", wait, FullRefund.class);
+    }
+
+    /** The pending ones first, and then the last to end. */
+    public List<Refund> listRefunds(String checkout) throws TessalyException, InterruptedException {
+        List<Refund> refunds = new ArrayList<>();
+        forEach(Paths.checkout(checkout) + "/refunds?limit=1000", "refunds", Refund.class, refunds::add);
+        return refunds;
+    }
+
+    /** @param after the last page's {@link Found#next}, or empty for the first */
+    public Found findByShopper(String shopper, String after) throws TessalyException, InterruptedException {
+        return search(Paths.path("shopper={}&after={}", shopper, after));
+    }
+
+    /** @param operation the gateway's id of an authorization, capture, void, refund or chargeback */
+    public Found findByOperation(String operation) throws TessalyException, InterruptedException {
+        return search(Paths.path("gateway_operation={}", operation));
+    }
+
+    private Found search(String query) throws TessalyException, InterruptedException {
+        return JSON.readValue(
+                connection.send("GET", "/v1/search/checkouts?" + query, "").text(), Found.class);
     }
 
     public Payout createPayout(String seller, String id, String currency, long amount, Wait wait)

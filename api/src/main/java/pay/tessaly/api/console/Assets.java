@@ -34,6 +34,7 @@ final class Assets {
             once.js refunded.js legs.js download.js
             pages/overview.js pages/checkouts.js pages/checkout.js pages/timeline.js pages/sellers.js pages/payouts.js
             pages/ledger.js pages/reconciliation.js pages/cluster.js pages/sandbox.js pages/pending.js
+            pages/refunds.js pages/search.js
             """.strip().split("\\s+")).toList();
 
     private static final Map<String, Response> BY_NAME =

@@ -121,6 +121,7 @@ schemas:
       status: {type: string, enum: [open, succeeded, declined]}
       open_for_ms: {$ref: Count}
       gateway_operation: {type: string}
+      decline_code: {$ref: DeclineCode}
       progress: {$ref: CallProgress}
   CallProgress:
     type: object

@@ -314,7 +314,7 @@ schemas:
       checkouts: {$ref: IntakeState}
       refunds: {$ref: IntakeState}
       payouts: {$ref: IntakeState}
-  Scope: {type: string, enum: [checkout, finance, read-only, admin]}
+  Scope: {type: string, enum: [checkout, support, finance, read-only, metrics, admin]}
   KeyRequest:
     type: object
     required: [name, scope]

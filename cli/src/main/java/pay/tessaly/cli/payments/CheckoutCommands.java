@@ -1,7 +1,6 @@
 package pay.tessaly.cli.payments;
 
 import static pay.tessaly.cli.remote.Remote.fields;
-import static pay.tessaly.cli.remote.Remote.json;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,9 +86,16 @@ public final class CheckoutCommands extends PaymentCommand {
                         "Keep a seller's share pending until a time such as 2027-02-01T00:00:00Z, or `funds release`.")
         private Map<String, String> payable = new HashMap<>();
 
+        @Option(
+                names = "--metadata",
+                paramLabel = "NAME=VALUE",
+                description = "A label of your own. It can be repeated.")
+        private Map<String, String> metadata = new HashMap<>();
+
         Order order() {
             Order order = new Order(shopper, currency, token, PayableTerms.apply(payable, legs))
-                    .withTimeout(Duration.ofSeconds(timeoutS));
+                    .withTimeout(Duration.ofSeconds(timeoutS))
+                    .withMetadata(metadata);
             return manual ? order.withManualCapture() : order;
         }
     }
@@ -175,10 +181,49 @@ public final class CheckoutCommands extends PaymentCommand {
             @Option(names = "--seller", required = true, paramLabel = "ID", description = "Whose leg.") String seller,
             @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = Money.MINOR_UNITS)
                     long amount,
+            @Mixin RefundNoteOptions note,
             @Mixin Patience patience)
             throws InterruptedException {
-        String body = json(fields("seller", seller, "amount", amount));
+        String body = note.toJson(fields("seller", seller, "amount", amount));
         expect(remote().callAndWait("PUT", Paths.refund(checkout, id), "", body, patience.afterWrite()), "succeeded");
+    }
+
+    @Command(
+            name = "refund-all",
+            description = "Give back all that remains of an order.",
+            footer = {"", "Example: tpay checkout refund-all order-1 refund-2 --reason 'never arrived'"})
+    void refundAll(
+            @Parameters(paramLabel = "CHECKOUT", description = ID) String checkout,
+            @Parameters(paramLabel = "ID", description = "An id for this refund.") String id,
+            @Option(names = "--seller", paramLabel = "ID", description = "Only this seller's leg.") @Nullable
+                    String seller,
+            @Mixin RefundNoteOptions note,
+            @Mixin Patience patience)
+            throws InterruptedException {
+        String body = note.toJson(fields("seller", seller));
+        expect(
+                remote().callAndWait("PUT", Paths.fullRefund(checkout, id), "", body, patience.afterWrite()),
+                "succeeded");
+    }
+
+    @Command(description = "List a checkout's refunds.")
+    void refunds(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        printAll(
+                Paths.checkout(id) + "/refunds",
+                "refunds",
+                "created_at",
+                "id",
+                "status",
+                "seller",
+                "amount",
+                "key",
+                "refund_reason",
+                "reason");
+    }
+
+    @Command(description = "Find checkouts by their shopper, or by an operation's id at the gateway.")
+    void find(@ArgGroup(multiplicity = "1") SearchTerm term) throws InterruptedException {
+        term.printMatches(remote(), output);
     }
 
     @Command(name = "get-refund", description = "Show a refund.")

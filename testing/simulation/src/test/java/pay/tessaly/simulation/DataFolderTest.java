@@ -60,6 +60,7 @@ class DataFolderTest {
             assertThat(status(world, "/v1/checkouts/open-" + number)).isEqualTo("pending");
         }
         assertBalances(world, COMPLETED);
+        assertSearchesFindOldOrders(world);
 
         assertThat(put(world, "/v1/checkouts/done-1", PLAIN_SALE)).isEqualTo("completed");
         assertThat(world.client()
@@ -76,6 +77,33 @@ class DataFolderTest {
         put(world, "/v1/verifications/v", "{}");
         world.time().passMs(5000);
         assertThat(put(world, "/v1/verifications/v", "{}")).isEqualTo("passed");
+    }
+
+    private static void assertSearchesFindOldOrders(World world) {
+        assertThat(world.client()
+                        .get("/v1/checkouts/done-0/refunds")
+                        .at("/refunds/0/id")
+                        .asString())
+                .isEqualTo("r");
+        assertThat(world.client()
+                        .get("/v1/checkouts/done-0")
+                        .at("/legs/1/refunded")
+                        .asLong())
+                .isEqualTo(200);
+        world.time().passMs(2000);
+        assertThat(world.client()
+                        .get("/v1/search/checkouts?shopper=u&limit=100")
+                        .path("checkouts"))
+                .hasSize(COMPLETED + OPEN + 2);
+        String capture = world.client()
+                .get("/v1/checkouts/done-7/timeline")
+                .at("/operations/1/gateway_operation")
+                .asString();
+        assertThat(world.client()
+                        .get("/v1/search/checkouts?gateway_operation=" + capture)
+                        .at("/checkouts/0/id")
+                        .asString())
+                .isEqualTo("done-7");
     }
 
     private static void assertBalances(World world, int sales) {

@@ -1,0 +1,39 @@
+/** @import { Checkout, Paged, Refund } from "../types.js" */
+import { get, url } from "../api.js";
+import { h } from "../dom.js";
+import { money, sentence, time, words } from "../format.js";
+import { badge, code, notice, quiet, section, table } from "../parts.js";
+
+/** @typedef {Paged & {refunds: Refund[], failure?: unknown}} Refunds */
+
+/** @type {(id: string) => Promise<Refunds>} */
+export const readRefunds = (id) =>
+  get(url`/v1/checkouts/${id}/refunds?limit=200`).catch((failure) => ({ refunds: [], more: false, failure }));
+
+/** @param {Record<string, string>} [metadata] */
+export const labels = (metadata) =>
+  metadata && Object.entries(metadata).map(([name, value]) => h("div", {}, quiet(`${name}: `), value));
+
+/** @param {Refund} refund */
+const outcome = ({ status, reason, decline_code }) => [
+  badge(status),
+  reason && h("div.quiet", {}, decline_code ? code(decline_code) : words(reason)),
+];
+
+/** @type {(checkout: Checkout, list: Refunds) => Element | false} */
+export const refundsSection = ({ currency }, { refunds, more, failure }) =>
+  (refunds.length > 0 || failure !== undefined) &&
+  section(
+    "Refunds",
+    more && quiet("Only the latest are shown"),
+    failure
+      ? notice("warn", "The refunds can't be read now", sentence(failure))
+      : table(refunds, [
+          ["Refund", (each) => [h("strong", {}, each.id), h("div.quiet", {}, `${time(each.created_at)} UTC`)]],
+          ["Seller", (each) => each.seller],
+          ["Status", outcome],
+          ["Reason", (each) => h("div", {}, each.refund_reason, labels(each.metadata)), "wide"],
+          ["By key", (each) => each.key],
+          ["Amount", (each) => money(each.amount, currency), "number"],
+        ]),
+  );

@@ -1,0 +1,45 @@
+/** @import { Checkout, Paged } from "../types.js" */
+import { get, search } from "../api.js";
+import { money, time } from "../format.js";
+import { badge, checkoutLink, code, empty, heading, notice, pager, quiet, sum, table } from "../parts.js";
+
+/** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
+
+const ID = /^[A-Za-z0-9][\w.-]{0,63}$/;
+
+/** @type {(parameters: Record<string, string | null>) => Promise<Found>} */
+const find = (parameters) => get(`/v1/search/checkouts${search(parameters)}`);
+
+/** @param {Checkout} checkout */
+const total = ({ legs, currency }) =>
+  sum(
+    legs.reduce((amount, leg) => amount + leg.amount, 0),
+    currency,
+  );
+
+/** The checkouts of a shopper, or else that of an operation at the gateway. @type {(term: string, query: URLSearchParams) => Promise<Element[]>} */
+export async function searchPage(term, query) {
+  const ofShopper = ID.test(term) && (await find({ shopper: term, after: query.get("after") }));
+  const found =
+    ofShopper && (ofShopper.checkouts.length > 0 || query.has("after"))
+      ? ofShopper
+      : await find({ gateway_operation: term });
+  const shown = table(
+    found.checkouts,
+    [
+      ["Amount", total, "number"],
+      ["Status", (each) => badge(each.status)],
+      ["Checkout", (each) => [checkoutLink(each.id), each.decline_code && quiet(` ${each.decline_code}`)], "wide"],
+      ["Shopper", (each) => each.shopper],
+      ["Refunded", (each) => each.refunded !== undefined && money(each.refunded, each.currency), "number"],
+      ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
+    ],
+    empty("Nothing has this id", "No checkout, shopper or gateway operation does. Ids are case-sensitive."),
+  );
+  return [
+    heading("Search", code(term)),
+    ...(found.complete ? [] : [notice("warn", "The index is behind", "Recent checkouts may be missing.")]),
+    shown,
+    pager(found, query),
+  ];
+}
