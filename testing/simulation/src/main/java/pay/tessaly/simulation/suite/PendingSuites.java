@@ -9,6 +9,7 @@ import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.fault.RollingUpgrade;
 import pay.tessaly.simulation.pending.DeferredLegs;
+import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -20,14 +21,19 @@ final class PendingSuites {
 
     static Stream<Suites.Listed> all() {
         return Stream.of(
-                new Suites.Listed(new Suite("pending", PendingSuites::shape, PendingSuites::scenarios), 16),
+                new Suites.Listed(new Suite("pending", PendingSuites::shape, world -> scenarios(world)), 12),
                 new Suites.Listed(
                         new Suite(
                                 "pending-upgrade",
                                 PendingSuites::shape,
-                                world -> Stream.concat(Stream.of(new RollingUpgrade(world)), scenarios(world).stream())
-                                        .toList(),
+                                world -> scenarios(world, new RollingUpgrade(world)),
                                 FeatureLevel.V0_2),
+                        4),
+                new Suites.Listed(
+                        new Suite(
+                                "pending-splits",
+                                PendingSuites::shape,
+                                world -> scenarios(world, Splitter.atRandom(world))),
                         4),
                 new Suites.Listed(
                         new Suite(
@@ -41,7 +47,9 @@ final class PendingSuites {
         return Shape.small(time).withShards(time.any(List.of(1, 2)), time.any(List.of(1, 2)));
     }
 
-    private static List<Scenario> scenarios(World world) {
-        return List.of(new DeferredLegs(world), new Faults(world), new Fence(world), new ReplicasAgree(world));
+    private static List<Scenario> scenarios(World world, Scenario... more) {
+        Stream<Scenario> always =
+                Stream.of(new DeferredLegs(world), new Faults(world), new Fence(world), new ReplicasAgree(world));
+        return Stream.concat(Stream.of(more), always).toList();
     }
 }
