@@ -189,7 +189,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     /** After a split both shards have the entries that were owed then, and only one has the saga that waits. */
     private boolean isOwn(Outbox.Owed owed) {
-        return ownership.owns(owed.entry().checkout());
+        return ownership.owns(owed.checkout());
     }
 
     /** The checkout of a sale, if its sales are all that it waits for. One whose legs end alone may wait for more. */
@@ -197,9 +197,8 @@ public final class Orchestrator implements SagaStateMachine {
         if (owed.kind() != EntryKind.SALE || !isOwn(owed)) {
             return null;
         }
-        Checkout checkout = owed.waiting() != null
-                ? owed.waiting()
-                : requireNonNull(checkouts.findOpen(owed.entry().checkout()));
+        Checkout checkout =
+                owed.waiting() != null ? owed.waiting() : requireNonNull(checkouts.findOpen(owed.checkout()));
         return checkout.phase() == Checkout.Phase.POSTING ? checkout : null;
     }
 

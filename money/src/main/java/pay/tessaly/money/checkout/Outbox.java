@@ -35,6 +35,10 @@ public final class Outbox implements Encodable {
         Entry entry() {
             return Entry.read(new Decoder(encoded));
         }
+
+        String checkout() {
+            return waiting != null ? waiting.key() : entry().checkout();
+        }
     }
 
     private static final class Backlog {
