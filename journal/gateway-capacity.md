@@ -86,6 +86,8 @@ once a minute. That refused up to 11% of checkouts among real strays, in 4 seeds
 **A look-up for ever.** On real processes, a limit of 100 a second that began together with a job of captures left the gateway full while about 10 captures a second were taken.
 A refused call needs a look-up after 10 s, which allows a copy for 10 s more, and that copy went to the end of a longer queue. It now goes first (`sudden-limit`).
 
+**Still open.** `payout-run` fails 3 of 24 seeds, which accept 80 to 97% of checkouts against a limit of 97%. The cause is not confirmed.
+
 ## Slow answers
 
 The timeout follows the answers' times, as TCP's does. But if every call times out there is no sample. Doubling every call's timeout would
@@ -96,7 +98,8 @@ sample, and with it all 12 seeds accepted every checkout.
 Later 3 of 18 seeds failed, and accepted as few as 36%. In the one that we traced, replays timed out too, so there were no 409s, and a few probes moved the
 average too slowly. A probe's answer now sets the mean outright. 1 of 24 seeds still fails, at 97% against a limit of 99%. Sharing the probe's time
 with every kind of call, and not only with those that were timing out, changed nothing that we could see.
-The cause was that one probe at a time, of 15 s, often timed out too. Probes now overlap, one every 2 s with the longest wait, and 96 seeds pass.
+The cause was that one probe at a time, of 15 s, often timed out too. Probes now overlap, one every 2 s with the longest wait, and 96 seeds passed. On later code 1 of 24 failed:
+a capture and its look-up each just outlasted twice the mean. The wait is now 2.5 times the mean.
 
 ## At full size
 
@@ -106,6 +109,7 @@ One run each, on a machine that was far too busy for timings to mean anything.
 | --- | --- |
 | `scripts/simulate.sh capture-flood --seeds 1`: 120,000 holds captured by 500 clients at 100 calls a second, beside 10 checkouts a second | All completed, every checkout accepted, 1.6% of calls refused |
 | Three default nodes and `./tpay gateway` at 100 calls a second. 740,000 holds, each asked to capture once, within 97 s | 9,659 accepted and all completed 15 s later. The rest got 429, and all nodes stayed ready |
+| Three default nodes, 120,000 holds captured by 100 clients at 100 calls a second, beside 5 checkouts a second. Only the first 6 minutes ran, with no audit | 32,203 taken, or 89 a second. Every checkout accepted, 2.7% of calls refused |
 
 ## Two ways to miss the minute
 
