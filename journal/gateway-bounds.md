@@ -74,5 +74,8 @@ leaders for as long as any 500s come. Committing "nothing more is sent" would ch
 sends a `Briefing`, which counts only if nobody led in between. It also says which calls this cluster never sent, which a restored one needs to tell
 another's operation from its own. A pause now ends when the proof is due, which saves up to 4 s. After a crash the proof still starts again, but so does the minute.
 
+The one run of `faults.json` at 500 since then **failed**: 1,715 of 76,718 payments were late, and every other promise held. The machine had a load of about 90 on
+32 cores, the checker's gateway lagged 2.4 s at p99, and some calls were first made again 60 s after the restart. Whether the crowding explains that is not known.
+
 **What is left.** Beyond those 1,000 watches, a doubled hold is never captured, and lapses. A search that lags and keys that are
 dropped, both at once, can still move money twice, which the feed turns into a break.

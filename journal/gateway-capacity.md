@@ -99,7 +99,7 @@ Later 3 of 18 seeds failed, and accepted as few as 36%. In the one that we trace
 average too slowly. A probe's answer now sets the mean outright. 1 of 24 seeds still fails, at 97% against a limit of 99%. Sharing the probe's time
 with every kind of call, and not only with those that were timing out, changed nothing that we could see.
 The cause was that one probe at a time, of 15 s, often timed out too. Probes now overlap, one every 2 s with the longest wait, and 96 seeds passed. On later code 1 of 24 failed:
-a capture and its look-up each just outlasted twice the mean. The wait is now 2.5 times the mean.
+a capture and its look-up each just outlasted twice the mean. Waiting 2.5 times the mean failed 2 of 36, and wasn't kept.
 
 ## At full size
 
@@ -110,6 +110,7 @@ One run each, on a machine that was far too busy for timings to mean anything.
 | `scripts/simulate.sh capture-flood --seeds 1`: 120,000 holds captured by 500 clients at 100 calls a second, beside 10 checkouts a second | All completed, every checkout accepted, 1.6% of calls refused |
 | Three default nodes and `./tpay gateway` at 100 calls a second. 740,000 holds, each asked to capture once, within 97 s | 9,659 accepted and all completed 15 s later. The rest got 429, and all nodes stayed ready |
 | Three default nodes, 120,000 holds captured by 100 clients at 100 calls a second, beside 5 checkouts a second. Only the first 6 minutes ran, with no audit | 32,203 taken, or 89 a second. Every checkout accepted, 2.7% of calls refused |
+| The same, stopped after 4 minutes and read back a minute later | All 21,472 that were taken completed, and the other holds were untouched |
 
 ## Two ways to miss the minute
 
