@@ -22,6 +22,7 @@
     <module>testing/load</module>
     <module>testing/simulation</module>
     <module>client</module>
+    <module>examples/shop</module>
     <module>cli</module>
   </modules>
 

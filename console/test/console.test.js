@@ -231,6 +231,17 @@ test("find why a checkout is stuck, and re-drive it", async () => {
   await see("2 entries posted to the ledger");
 });
 
+test("pass a 3-D Secure challenge, and come back to the checkout", async () => {
+  await open("Sandbox");
+  await press("Make a checkout");
+  await page.getByLabel("Card").selectOption("tok_3ds");
+  await press("Pay");
+  await see("Waiting for the shopper");
+  await page.getByRole("link", { name: "Open the challenge" }).click();
+  await press("Pass");
+  await see("2 entries posted to the ledger");
+});
+
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");
   await press("Kill");

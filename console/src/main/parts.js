@@ -12,7 +12,7 @@ const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
   warn: "degraded unknown open compensating returned catching_up waiting_for_peers loading",
   bad: "declined failed down no_leader unbalanced halted",
-  busy: "pending capturing authorized running canceling draining moving",
+  busy: "pending requires_action capturing authorized running canceling draining moving",
   plain: "",
 };
 

@@ -51,6 +51,7 @@
  * @property {number} [refunded]
  * @property {Record<string, string>} [metadata]
  * @property {string} capture
+ * @property {{url: string, expires_at: string}} [action]
  * @property {number} total
  * @property {boolean} [per_leg]
  * @property {Leg[]} legs

@@ -25,13 +25,20 @@ const redrive = (id) =>
   });
 
 /** @param {Timeline} checkout */
-function why({ id, waiting }) {
+function why({ id, waiting, action }) {
   return (
     waiting &&
     notice(
-      ["gateway_call", "capture_request"].includes(waiting.cause) ? "busy" : "warn",
+      ["gateway_call", "capture_request", "shopper"].includes(waiting.cause) ? "busy" : "warn",
       `${CAUSES[waiting.cause]} · for ${duration(waiting.for_ms)}`,
-      waiting.detail,
+      action
+        ? [
+            waiting.detail,
+            " ",
+            h("a", { href: action.url, rel: "noreferrer" }, "Open the challenge"),
+            ` before ${time(action.expires_at)} UTC.`,
+          ]
+        : waiting.detail,
       waiting.open_calls > 0 && may("admin") && button("Re-drive now", () => redrive(id), "primary"),
     )
   );

@@ -29,6 +29,7 @@ export const CAUSES = {
   gateway_pending: "Pending at the gateway",
   gateway_call: "Waiting for the gateway's answer",
   ledger: "Waiting for the ledger",
+  shopper: "Waiting for the shopper",
   capture_request: "Waiting to be captured",
 };
 

@@ -32,6 +32,7 @@ const CARDS = [
   ["tok_timeout", "The first answer is lost"],
   ["tok_error", "The gateway charges, but answers 500"],
   ["tok_slow_capture", "Captures stay pending for 30 s"],
+  ["tok_3ds", "The shopper must pass 3-D Secure"],
 ];
 
 const SURPRISES = {
@@ -62,6 +63,10 @@ function makeCheckout() {
         shopper: "you",
         currency: "USD",
         payment_method: field("card"),
+        three_d_secure:
+          field("card") === "tok_3ds"
+            ? { return_url: location.origin + location.pathname + url`#/checkouts/${id}` }
+            : undefined,
         legs,
       });
       location.hash = url`#/checkouts/${id}`;

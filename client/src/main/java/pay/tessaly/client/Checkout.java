@@ -2,6 +2,7 @@ package pay.tessaly.client;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * @param reason why it is being undone, once that is decided
  * @param holdExpiresAt when a manual checkout is voided unless it has been captured
+ * @param action what its shopper must do, while the status is {@code REQUIRES_ACTION}
  * @param refunded by refunds that have succeeded or are pending
  */
 public record Checkout(
@@ -21,17 +23,22 @@ public record Checkout(
         String currency,
         List<Leg> legs,
         @Nullable Instant holdExpiresAt,
+        @Nullable Action action,
         @Nullable String declineCode,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata) {
     public enum Status {
         PENDING,
+        REQUIRES_ACTION,
         AUTHORIZED,
         COMPLETED,
         COMPENSATING,
         COMPENSATED
     }
+
+    /** Send the shopper to the URL, and call {@link Tessaly#resumeCheckout} when they are back. */
+    public record Action(URI url, Instant expiresAt) {}
 
     public Leg leg(String seller) {
         return legs.stream()

@@ -77,7 +77,8 @@ public final class Connection implements AutoCloseable {
                 json,
                 wait,
                 "",
-                answer -> wait.isOverAt(answer.path("status").asString("")));
+                answer -> wait.isOverAt(answer.path("status").asString(""))
+                        || (method.equals("PUT") && answer.has("action")));
     }
 
     /**
@@ -118,8 +119,13 @@ public final class Connection implements AutoCloseable {
         while (!isOver.test(latest) && until(endNanos).toMillis() > 0) {
             Duration left = until(endNanos).plusMillis(1);
             hold = min(left, MAX_HOLD);
+            // A shopper can't act on a challenge until the create has returned it.
+            boolean mayBeChallenged = method.equals("PUT")
+                    && latest.has("three_d_secure")
+                    && latest.path("status").asString("").equals("pending");
+            String query = mayBeChallenged ? Wait.queryUntilAction(hold) : wait.query(hold) + subject;
             try {
-                latest = send("GET", path + wait.query(hold) + subject, "", hold, left.plus(retries.attemptTimeout()))
+                latest = send("GET", path + query, "", hold, left.plus(retries.attemptTimeout()))
                         .json();
             } catch (TessalyException savedAllTheSame) {
                 break;

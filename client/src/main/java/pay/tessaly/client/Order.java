@@ -2,6 +2,8 @@ package pay.tessaly.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -20,7 +22,10 @@ public record Order(
         List<Leg> legs,
         Capture capture,
         long timeoutS,
-        @JsonInclude(Include.NON_EMPTY) Map<String, String> metadata) {
+        @JsonInclude(Include.NON_EMPTY) Map<String, String> metadata,
+
+        @JsonProperty("three_d_secure") @JsonInclude(Include.NON_NULL) @Nullable
+        ThreeDSecure threeDSecure) {
     public static final long DEFAULT_TIMEOUT_S = 900;
 
     /** One seller's part, in minor units. The amount includes the tax, and the seller earns it less fee and tax. */
@@ -47,6 +52,11 @@ public record Order(
         }
     }
 
+    /** @param timeoutS how long a challenged shopper has, or null for the cluster's default */
+    public record ThreeDSecure(
+            URI returnUrl,
+            @JsonInclude(Include.NON_NULL) @Nullable Long timeoutS) {}
+
     public enum Capture {
         AUTOMATIC,
         MANUAL
@@ -58,22 +68,35 @@ public record Order(
     }
 
     public Order(String shopper, String currency, String paymentMethod, List<Leg> legs) {
-        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of());
+        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null);
     }
 
     /** The checkout stays authorized until it is captured or canceled. */
     public Order withManualCapture() {
-        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS, metadata);
+        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS, metadata, threeDSecure);
     }
 
     /** The checkout is compensated if its captures aren't all confirmed by then. */
     public Order withTimeout(Duration timeout) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds(), metadata);
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds(), metadata, threeDSecure);
     }
 
     /** Your own labels: up to 20, with 2,048 bytes in all. */
     public Order withMetadata(Map<String, String> labels) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, labels);
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, labels, threeDSecure);
+    }
+
+    /** The gateway may challenge the shopper, who then comes back to this URL. */
+    public Order withThreeDSecure(URI returnUrl) {
+        return with(new ThreeDSecure(returnUrl, null));
+    }
+
+    public Order withThreeDSecure(URI returnUrl, Duration timeout) {
+        return with(new ThreeDSecure(returnUrl, timeout.toSeconds()));
+    }
+
+    private Order with(ThreeDSecure allowed) {
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, metadata, allowed);
     }
 
     public String toJson() {

@@ -43,6 +43,11 @@ public final class Tessaly implements AutoCloseable {
         return call("GET", Paths.checkout(id), "", "", wait, Checkout.class);
     }
 
+    /** For when the shopper is back from a {@link Checkout#action}. The gateway is asked at once how it went. */
+    public Checkout resumeCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
+        return call("POST", Paths.checkout(id), "/resume", "", wait, Checkout.class);
+    }
+
     public Checkout captureCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
         return call("POST", Paths.checkout(id), "/capture", "", wait, Checkout.class);
     }

@@ -8,7 +8,7 @@ public record Wait(Duration limit, boolean endsWhenAuthorized) {
     /** Returns as soon as the request is saved. */
     public static final Wait NONE = untilFinal(Duration.ZERO);
 
-    private static final Set<String> OPEN = Set.of("pending", "authorized", "compensating");
+    private static final Set<String> OPEN = Set.of("pending", "requires_action", "authorized", "compensating");
 
     public Wait {
         if (limit.isNegative()) {
@@ -20,18 +20,26 @@ public record Wait(Duration limit, boolean endsWhenAuthorized) {
         return new Wait(limit, false);
     }
 
-    /** For a checkout: until it has left {@code pending}. */
+    /** For a checkout: until its authorization is decided. */
     public static Wait untilAuthorized(Duration limit) {
         return new Wait(limit, true);
     }
 
     public boolean isOverAt(String status) {
-        return endsWhenAuthorized ? !status.equals("pending") : !OPEN.contains(status);
+        return endsWhenAuthorized
+                ? !status.equals("pending") && !status.equals("requires_action")
+                : !OPEN.contains(status);
     }
 
     String query(Duration hold) {
-        return hold.isZero()
-                ? ""
-                : "?wait=" + hold.toMillis() / 1000.0 + (endsWhenAuthorized ? "&until=authorized" : "");
+        return query(hold, endsWhenAuthorized ? "&until=authorized" : "");
+    }
+
+    static String queryUntilAction(Duration hold) {
+        return query(hold, "&until=action");
+    }
+
+    private static String query(Duration hold, String until) {
+        return hold.isZero() ? "" : "?wait=" + hold.toMillis() / 1000.0 + until;
     }
 }

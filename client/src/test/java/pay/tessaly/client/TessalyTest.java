@@ -155,6 +155,20 @@ class TessalyTest {
     }
 
     @Test
+    void aCreateReturnsAtAChallengeAndAResumeWaitsThroughIt() throws Exception {
+        String checkout = """
+                {"id": "c-1", "version": 1, "shopper": "u-1", "currency": "USD", "legs": [], "three_d_secure": {}, "status": %s}""";
+        Line challenged = reply(202, checkout.formatted("""
+                "requires_action", "action": {"url": "https://bank.example/1", "expires_at": "2027-01-07T09:40:00.000Z"}"""));
+        start(QUICK, reply(202, checkout.formatted("\"pending\"")), challenged, challenged, checkout(200, "completed"));
+        Wait wait = Wait.untilFinal(Duration.ofMinutes(5));
+
+        assertThat(create(wait).action()).extracting("url").hasToString("https://bank.example/1");
+        assertThat(nodes.seen.getLast().request()).startsWith("GET").endsWith("&until=action");
+        assertThat(client.resumeCheckout("c-1", wait).status()).isEqualTo(Checkout.Status.COMPLETED);
+    }
+
+    @Test
     void keepsAnIdInOneSegmentAndATotalExact() throws Exception {
         start(QUICK, reply(200, """
                 {"account": "a", "currency": "USD", "debits": 0, "credits": 0, "balance": 18446744073709551617}"""));

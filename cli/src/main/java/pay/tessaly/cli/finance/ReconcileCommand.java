@@ -176,7 +176,8 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             new JournalShares(remote(), null, start).readOn(addIfKnown);
         }
         for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
-            if (Set.of("pending", "authorized", "compensating").contains(statusOf(saga.getValue()))) {
+            if (Set.of("pending", "requires_action", "authorized", "compensating")
+                    .contains(statusOf(saga.getValue()))) {
                 check.excuse(saga.getKey());
             }
         }

@@ -2,6 +2,7 @@ package pay.tessaly.cli.payments;
 
 import static pay.tessaly.cli.remote.Remote.fields;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Money;
 import pay.tessaly.client.LegTerms;
 import pay.tessaly.client.Order;
@@ -92,11 +94,35 @@ public final class CheckoutCommands extends PaymentCommand {
                 description = "A label of your own. It can be repeated.")
         private Map<String, String> metadata = new HashMap<>();
 
+        @Option(
+                names = "--return-url",
+                paramLabel = "URL",
+                description = "Allow 3-D Secure. A challenged shopper comes back here.")
+        private @Nullable URI returnUrl;
+
+        @Option(
+                names = "--challenge-timeout",
+                paramLabel = "SECONDS",
+                description = "How long that shopper has. Default: 600.")
+        private @Nullable Long challengeTimeoutS;
+
+        private Order withChallenge(Order order) {
+            if (returnUrl == null) {
+                if (challengeTimeoutS != null) {
+                    throw new CommandFailure("--challenge-timeout needs --return-url");
+                }
+                return order;
+            }
+            return challengeTimeoutS == null
+                    ? order.withThreeDSecure(returnUrl)
+                    : order.withThreeDSecure(returnUrl, Duration.ofSeconds(challengeTimeoutS));
+        }
+
         Order order() {
             Order order = new Order(shopper, currency, token, PayableTerms.apply(payable, legs))
                     .withTimeout(Duration.ofSeconds(timeoutS))
                     .withMetadata(metadata);
-            return manual ? order.withManualCapture() : order;
+            return withChallenge(manual ? order.withManualCapture() : order);
         }
     }
 
@@ -116,6 +142,18 @@ public final class CheckoutCommands extends PaymentCommand {
             expect(remote().callAndWait("PUT", path, "", order, wait), "authorized", "completed");
         } else {
             expect(remote().callAndWait("PUT", path, "", order, patience.afterWrite()), "completed");
+        }
+    }
+
+    @Command(description = "Go on with a checkout whose shopper is back from 3-D Secure.")
+    void resume(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
+            throws InterruptedException {
+        String path = Paths.checkout(id);
+        if (remote().get(path).path("capture").asString("").equals("manual")) {
+            Wait wait = Wait.untilAuthorized(patience.afterWrite().limit());
+            expect(remote().callAndWait("POST", path, "/resume", "", wait), "authorized", "completed");
+        } else {
+            expect(remote().callAndWait("POST", path, "/resume", "", patience.afterWrite()), "completed");
         }
     }
 

@@ -77,6 +77,10 @@ abstract class PaymentCommand extends RemoteCommand {
             return;
         }
         String id = answer.path("id").asString("");
+        if (answer.has("action")) {
+            throw CommandFailure.unsettled("send the shopper to %s, and then run `tpay checkout resume %s`"
+                    .formatted(answer.at("/action/url").asString(), id));
+        }
         if (!Wait.NONE.isOverAt(status)) {
             throw CommandFailure.unsettled(
                     id + " is saved, and still " + status + ". Run the same command to wait more");

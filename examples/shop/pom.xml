@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>pay.tessaly</groupId>
+    <artifactId>tessaly-pay</artifactId>
+    <version>0.2.2</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>tessaly-example-shop</artifactId>
+  <description>A marketplace's payment code, on the Java client alone.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,105 @@
+package pay.tessaly.shop;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import pay.tessaly.client.Checkout;
+import pay.tessaly.client.FullRefund;
+import pay.tessaly.client.Funds;
+import pay.tessaly.client.LegTerms;
+import pay.tessaly.client.Order;
+import pay.tessaly.client.Payout;
+import pay.tessaly.client.Refund;
+import pay.tessaly.client.RefundNote;
+import pay.tessaly.client.Tessaly;
+import pay.tessaly.client.TessalyException;
+import pay.tessaly.client.Wait;
+
+/**
+ * A marketplace's payments: one method for each thing that happens to an order. Every id comes from the shop's own records,
+ * so after an exception or a status that isn't final, the same call can be made again.
+ */
+public record Shop(Tessaly pay) {
+    private static final String CURRENCY = "USD";
+    private static final int FEE_PERCENT = 10;
+    private static final int TAX_PERCENT = 8;
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    /** One seller's goods, in cents before tax. */
+    public record Parcel(String seller, long price) {
+        long total() {
+            return price + tax();
+        }
+
+        private long tax() {
+            return price * TAX_PERCENT / 100;
+        }
+
+        private Order.Leg leg() {
+            return new Order.Leg(seller, total(), price * FEE_PERCENT / 100, tax()).withPayableOnRelease();
+        }
+    }
+
+    /** Holds the whole cart on the card. If the checkout has an action, redirect the shopper to it. */
+    public Checkout placeOrder(String order, String shopper, String card, List<Parcel> cart)
+            throws TessalyException, InterruptedException {
+        Order payment = new Order(
+                        shopper, CURRENCY, card, cart.stream().map(Parcel::leg).toList())
+                .withManualCapture()
+                .withThreeDSecure(URI.create("https://shop.example/orders/" + order))
+                .withMetadata(Map.of("channel", "web"));
+        return pay.createCheckout(order, payment, Wait.untilAuthorized(PATIENCE));
+    }
+
+    /** For the page at the return URL. Confirm the order only if it is authorized. */
+    public Checkout shopperReturned(String order) throws TessalyException, InterruptedException {
+        return pay.resumeCheckout(order, Wait.untilAuthorized(PATIENCE));
+    }
+
+    /** @param sent what the seller really sends, which may be less than was ordered */
+    public Checkout.Leg shipped(String order, Parcel sent) throws TessalyException, InterruptedException {
+        return pay.captureLeg(order, sent.seller, LegTerms.reducedTo(sent.total()), Wait.untilFinal(PATIENCE))
+                .leg(sent.seller);
+    }
+
+    public Checkout.Leg outOfStock(String order, String seller) throws TessalyException, InterruptedException {
+        return pay.cancelLeg(order, seller, Wait.untilFinal(PATIENCE)).leg(seller);
+    }
+
+    /** Only now can the seller's share be paid out. */
+    public Funds delivered(String order, String seller) throws TessalyException, InterruptedException {
+        return pay.releaseFunds(order, seller);
+    }
+
+    public Refund returned(String order, String ticket, Parcel goods, String why)
+            throws TessalyException, InterruptedException {
+        return pay.createRefund(
+                order, ticket, goods.seller, goods.total(), RefundNote.because(why), Wait.untilFinal(PATIENCE));
+    }
+
+    /** Gives back whatever is left of the seller's leg. */
+    public FullRefund returnedAll(String order, String ticket, String seller, String why)
+            throws TessalyException, InterruptedException {
+        return pay.refundAll(order, ticket, seller, RefundNote.because(why), Wait.untilFinal(PATIENCE));
+    }
+
+    public long payable(String seller) throws TessalyException, InterruptedException {
+        return balance(seller, "payable");
+    }
+
+    public long pending(String seller) throws TessalyException, InterruptedException {
+        return balance(seller, "pending");
+    }
+
+    private long balance(String seller, String account) throws TessalyException, InterruptedException {
+        return pay.getBalance("seller:" + seller + ':' + account, CURRENCY)
+                .balance()
+                .longValueExact();
+    }
+
+    /** Save the amount with the id first: the balance falls once the payout is made, and a repeat must ask for the same. */
+    public Payout payOut(String seller, String id, long amount) throws TessalyException, InterruptedException {
+        return pay.createPayout(seller, id, CURRENCY, amount, Wait.untilFinal(PATIENCE));
+    }
+}
