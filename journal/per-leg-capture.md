@@ -56,8 +56,9 @@ All runs were at a base of 300, on 32 cores with a load average of 85 to 150.
 | Before 3-D Secure existed | 20 s after the heal | 62.6 s | **Fail**: five ordinary checkouts were compensated late. Every other promise held |
 | All flows | 11 s | 55.1 s | Pass |
 | All flows, on a later build | 20 s | 62.3 s | **Fail**: 17 were late. Every other promise held |
+| After proofs were carried across a hand-over | Over 20 s | Over 65 s, and not followed further | **Fail**: 81 were late. One refund that succeeded after its client had given up also counts under `meaning` |
 
-No change was made for the failure, so the pass doesn't answer it. Each run needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
+Nothing has fixed the failure, so the pass doesn't answer it. The first three runs needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
 stayed unknown. That fits refunds and reversals that meet a stored 500: a new leader outwaits each afresh before it takes a new key. So after a
 crash of every node the minute holds only if they serve within about 16 s. A leader could commit that it has stopped sending, so that a restarted
 node counts the wait from its own start. That isn't built, and wouldn't help a call whose 500 was never seen before the crash.
