@@ -20,8 +20,10 @@ import pay.tessaly.money.saga.Stored;
  * records: each is read and checked for the term, so a collision of hashes never shows another shopper's order.
  */
 final class Search {
-    /** Of records, and of runs, so that a search holds its reactor for a few milliseconds when they are cached. */
-    private static final int MAX_READS = 256;
+    /** For one answer, so that it holds its reactor for a few milliseconds when they are cached. */
+    private static final int MAX_RUNS = 64;
+
+    private static final int MAX_RECORDS = 512;
 
     /** Unpacking more would hold the reactor for longer than that. */
     private static final int MAX_OPEN_CHECKOUTS = 5000;
@@ -39,7 +41,8 @@ final class Search {
     private final SearchQuery query;
     private final Term term;
     private final List<Hits.Hit> hits = new ArrayList<>();
-    private int reads;
+    private int runs;
+    private int records;
 
     /** All from here up has been looked at. */
     private long next;
@@ -108,7 +111,7 @@ final class Search {
                 : 0;
         for (Run run : stored.runs().reversed()) {
             if (run.start() < next && run.latestRefundMs() >= refundsFromMs) {
-                if (++reads > MAX_READS || !run.visit(archive, term.hash(), next, this::visitRecord)) {
+                if (++runs > MAX_RUNS || !run.visit(archive, term.hash(), next, this::visitRecord)) {
                     return false;
                 }
                 next = run.start();
@@ -121,7 +124,7 @@ final class Search {
         if (position >= next) {
             return true;
         }
-        if (hits.size() >= query.limit() || ++reads > 2 * MAX_READS) {
+        if (hits.size() >= query.limit() || ++records > MAX_RECORDS) {
             return false;
         }
         next = position;
