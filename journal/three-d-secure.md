@@ -29,5 +29,5 @@ pending captures and of every deadline behind them. Now a leader queues 16 at mo
 That scenario first expected unreported passes to be found within a minute once the limit had been gone for 60 s, and 3 of 4 seeds failed. The cap above makes that untrue for such a
 crowd. It now checks this before the gateway is limited, and the manual states the exception.
 
-Under faults, few shoppers get to pass after their deadline, since the void is usually first: 4 of about 3,000 in 60 seeds of `challenges`. That is enough to find `late-pass-counts` at seed 3. The five other
-bugs of `scripts/planted/challenges.sh` were found by seed 40.
+Under faults, few shoppers get to pass after their deadline, since the void is usually first: 4 of about 3,000 in 60 seeds of `challenges`. That is enough to find `late-pass-counts`, at seed 34 on the last
+build. The five other bugs of `scripts/planted/challenges.sh` were found by then too.
