@@ -1,6 +1,6 @@
 # Moves
 
-**Problem.** A group's members are always three slots, so a move gives a slot to another node under a higher epoch. The
+**Problem.** A group's members are always the same three or [five](five-replicas.md) slots, so a move gives a slot to another node under a higher epoch. The
 steps are copy, switch and clear, and each is in the placement.
 
 **First version (`2268386`).** The new host copied the shard and then started under the restart rule, which needs both
@@ -47,6 +47,22 @@ Several pieces in flight were not built: a piece ends where a record does, so th
 grow to 4 MiB instead, where the round trip dominates and one passes within 10 ms. On a near link they stay at 512 KiB,
 since payments wait behind them.
 
-**The gain is not yet shown.** The one run, of `HISTORY_MB=2000 FILL_RATE=25000 CORES=4 FIRST_CPU=8 RAMP_S=5 WARM_S=25 HOLD_S=10 WINDOW_S=10 scripts/drill.sh rebuild 5000`,
-had a load average of over 100 on 32 cores. It replaced a node of 2.5 GB in 135 s, with indexing and hand-overs, which the
-old cap would have allowed too, and 1% of checkouts were refused. It was stopped before its wiped node and its audit.
+That alone gained little: a node of 2.5 GB was replaced in 135 s on a crowded machine. On 21 GB the rate fell from over 200 MB a second
+to 30 as the machine's load rose, while the disk took synced writes at 250 MB a second or more. The limit was waiting for a core. Each piece passed through a
+low-priority worker at either end, which at the sources spent over three times as long runnable as running. The pacer took those waits for
+work, and doubled them.
+
+So a worker's turn now moves 4 MiB: the source reads ahead, and the receiver writes and syncs eight pieces at once. What crosses the network
+is unchanged. A node also takes four moves at once, not two, so that one move's index and switch overlap with the others' copying.
+
+| 21 GB, under a sale of 2,000 a second | Before | After | Load average on 32 cores, before / after |
+| --- | --- | --- | --- |
+| A node is replaced | 207 s | 71 s | 32-65 / 43-52 |
+| A node is wiped | 72 s | 46 s and 73 s | 48-61 / 38-42 and 45-73 |
+
+A wiped node's copy was never paced, and shows no clear gain. In the 46 s run all payments stalled for 2 s, and 1,847 submits were refused and
+succeeded later, bar 0.005% of one window. The cause wasn't found: it didn't recur with a probe on the disk. The other runs refused none. The audits were clean, except that the
+first run's two sales were cut short, and had a gap of about 20 s between them. The last run's sale ended some 15 s before its copy.
+
+These are the steps of `LARGE_ORDERS=1 scripts/drill.sh rebuild 2000`, played by hand on one history, and on the code of 479015a with and without this change. The sources shared their files, which were in the
+page cache, and the orders were large, so there were a seventh as many keys to index as in a sale's history. Cold disks and real networks are unmeasured.

@@ -45,5 +45,4 @@ takes applied entries to match, so it would diverge silently: `forced-loss` show
 forced start skips 1,000 terms, and the mark names where its leader's log ended, so the returning replica can tell. The
 check of lineages at start, built at the same time, usually refuses such a folder first.
 
-**With five replicas** a starting replica can hear three of four peers, so one dead node needs no mark. A mark names one
-slot, and `RestartRule` needs every peer that isn't out; both must be thought through again for two dead nodes.
+[Five replicas](five-replicas.md) can have two out at once.

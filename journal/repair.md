@@ -28,6 +28,8 @@ The summary matters for another reason. All shards share the log, so a hole is o
 to go by every shard without a later entry must count as damaged: two such nodes halt the directory and every idle shard. The
 summary says how far each log went. A replica that is short of that counts as damaged only while no peer's log reaches it.
 
+[Five replicas](five-replicas.md) repair in the same way, from any peer, and bear two logs that were cut short.
+
 Entries behind a shard's hole are dropped, not spliced with a peer's. With holes in the same shard on all three nodes, every entry
 may survive twice and the shard still halts. The files are kept.
 

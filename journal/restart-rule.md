@@ -41,4 +41,4 @@ reached a floor, and is damaged until it has that record.
 
 [Quorum marks](quorum-marks.md) later lifted the wait for a dead peer.
 
-**What it can't do.** Two old copies at once look like two healthy replicas.
+**What it can't do.** Two old copies at once look like two healthy replicas. [Five replicas](five-replicas.md) survive that.
