@@ -53,3 +53,17 @@ shrinking below five nodes, so `init` has `--directory-replicas 3`.
 Growing looks safe by marks alone: five seats with the two new ones `out` have all three old ones as their only quorum, which meets both
 the old quorums and the new. It wasn't built, because a cluster that grows for a sale must also shrink again, and then perhaps
 without a dead seat 0, 1 or 2. That takes groups of any three seats, in every message and stored form.
+
+## The price
+
+Five nodes, `sale.json` cut to 60 s, three and five replicas in turn. The machine's load average was 55 to 130 on 32 cores. Every audit was clean.
+
+| Offered, and the servers' CPUs | Three: us a checkout | Five | Added at the median, three / five |
+| --- | --- | --- | --- |
+| 3,000 a second on ten | 1,806, 1,847, 1,826 | 1,905, 2,031, 1,922 | 17-20 / 25-30 ms |
+| 6,000 on five | 748, 742 | 754, 772 | 65-124 / 119-148 ms |
+| 14,000 on five, which is overload | 448, 530 | 464, PENDING | |
+
+That is 7% in the first row, and under the third that was set as the limit, so five is the default from five nodes up. The figure is probably too low. Rounds take
+whatever CPU there is, so on a crowded machine five replicas pay with larger batches and longer waits, and under overload two followers may simply lag. A quiet machine's peak
+rate is the better measure, and is still to be taken.

@@ -48,6 +48,7 @@ ramp() {
 "$tpay" --version >/dev/null
 taskset -c "$tool_cpus" "$tpay" gateway --listen "127.0.0.1:$port" >"$folder/gateway.log" 2>&1 &
 start_nodes 1 "$first"
+[[ $* == *--replicas* ]] || ((first < 5)) || set -- "$@" --replicas 3
 "$tpay" init --url "http://127.0.0.1:$((port + 1))" --nodes "$first" "$@" >/dev/null
 ramp "$first"
 if ((grown > first)); then

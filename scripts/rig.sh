@@ -58,8 +58,11 @@ found_cluster() {
   # shellcheck disable=SC2046
   start_nodes $(seq "$1")
   await "$1 nodes listen" curl -so /dev/null "$(url "$1")/readyz"
+  local flags=${INIT_FLAGS:-}
+  # Three replicas unless asked, so that figures stay comparable.
+  (($1 < 5)) || [[ $flags == *--replicas* ]] || flags+=" --replicas 3"
   # shellcheck disable=SC2086
-  "$tpay" init --url "$(url 1)" --nodes "$1" ${INIT_FLAGS:-} >/dev/null
+  "$tpay" init --url "$(url 1)" --nodes "$1" $flags >/dev/null
   for node in $(seq "$1"); do await "n$node is ready" is_ready "$node"; done
 }
 

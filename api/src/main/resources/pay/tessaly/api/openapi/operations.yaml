@@ -201,7 +201,7 @@ schemas:
     required: [nodes]
     properties:
       nodes: {type: integer, minimum: 3, description: How many nodes to wait for.}
-      replicas: {type: integer, enum: [3, 5], description: Of each shard. It can't change later.}
+      replicas: {type: integer, enum: [3, 5], description: 'Of each shard, for good. By default five, if five nodes have each role and the directory has five.'}
       directory_replicas: {type: integer, enum: [3, 5], description: 'By default five, from five nodes up. The cluster can never have fewer nodes.'}
       checkout_shards: {type: integer, minimum: 1}
       ledger_shards: {type: integer, minimum: 1}

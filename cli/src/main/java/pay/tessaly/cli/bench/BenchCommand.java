@@ -71,7 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
         Bench bench = new Bench(
                 workload,
                 base,
-                shards.shape(nodes),
+                shards.shape(nodes).withThreeReplicasUnlessGiven(),
                 cpus.pinTools(),
                 keep,
                 tls,

@@ -41,6 +41,13 @@ public final class Founding {
             this(nodes, checkoutShards, ledgerShards, null, null);
         }
 
+        /** For runs whose figures must stay comparable, whatever the number of nodes. */
+        public Shape withThreeReplicasUnlessGiven() {
+            return replicas != null
+                    ? this
+                    : new Shape(nodes, checkoutShards, ledgerShards, Shard.MIN_REPLICAS, directoryReplicas);
+        }
+
         /** As many nodes as replicas, three unless given. */
         public static Shape fullyReplicated(@Nullable Integer replicas) {
             int nodes = replicas == null ? Shard.MIN_REPLICAS : Math.max(replicas, Shard.MIN_REPLICAS);

@@ -18,7 +18,8 @@ public final class ShardOptions {
     @Option(
             names = "--replicas",
             paramLabel = "3|5",
-            description = "Of each shard, for good. Three survive the loss of one node, and five of two. Default: 3.")
+            description = "Of each shard, for good. Three survive the loss of one node, and five of two. "
+ + "Default: 5 if five nodes have each role, but 3 for bench.")
     private @Nullable Integer replicas;
 
     @Option(

@@ -25,8 +25,10 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
     public record Replicas(int shards, int directory) {
         public static final Replicas CHOSEN = new Replicas(0, 0);
 
-        int ofShards() {
-            return shards > 0 ? shards : Shard.MIN_REPLICAS;
+        /** @param hosts how many nodes have the scarcest role */
+        int ofShards(int hosts) {
+            boolean fits = hosts >= Shard.MAX_REPLICAS && directory != Shard.MIN_REPLICAS;
+            return shards > 0 ? shards : fits ? Shard.MAX_REPLICAS : Shard.MIN_REPLICAS;
         }
 
         /** The directory carries no payments, so five cost it next to nothing. */
@@ -47,15 +49,17 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
         if (members.size() < nodes) {
             return members.size() + " of " + nodes + " nodes have joined";
         }
+        int needed = replicasOfShards(members);
         return kinds.stream()
-                .filter(kind -> hosts(members, kind.name).size() < replicas.ofShards())
-                .map(kind -> "fewer than " + Shard.inWords(replicas.ofShards()) + " nodes have the role " + kind.name)
+                .filter(kind -> hosts(members, kind.name).size() < needed)
+                .map(kind -> "fewer than " + Shard.inWords(needed) + " nodes have the role " + kind.name)
                 .findFirst()
                 .orElse("");
     }
 
     public Placement place(long clusterId, Collection<Member> members) {
         Map<String, String> settings = new TreeMap<>();
+        int needed = replicasOfShards(members);
         Layout layout = new Layout(members);
         layout.add(Shard.DIRECTORY_KIND, 1, replicas.ofDirectory(members.size()));
         for (Kind kind : kinds) {
@@ -64,9 +68,16 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
                 settings.put(Splits.countSetting(kind.name), Integer.toString(kind.shards));
             }
             layout.add(
-                    kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), replicas.ofShards());
+                    kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), needed);
         }
         return new Placement(clusterId, 1, false, members, layout.shards(), settings);
+    }
+
+    private int replicasOfShards(Collection<Member> members) {
+        return replicas.ofShards(kinds.stream()
+                .mapToInt(kind -> hosts(members, kind.name).size())
+                .min()
+                .orElse(0));
     }
 
     private static List<Member> hosts(Collection<Member> members, String kind) {

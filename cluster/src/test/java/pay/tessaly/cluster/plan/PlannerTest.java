@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.plan;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -105,6 +106,16 @@ class PlannerTest {
 
         assertThat(model.placement.shard(Shard.DIRECTORY_ID).replicas()).isEqualTo(5);
         assertThat(FaultTolerance.of(model.placement)).isEqualTo(new FaultTolerance(nodesLost, zonesLost));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4,0,0,3,3", "5,0,0,5,5", "5,0,3,3,3", "4,2,0,3,5"})
+    void fiveReplicasAreChosenWhereTheyFit(int withBothRoles, int withOne, int asked, int replicas, int directory) {
+        List<Member> members = new ArrayList<>(nodes(0, withBothRoles, 1));
+        IntStream.range(0, withOne).forEach(each -> members.add(Model.node(10 + each, "z0", 4, "a")));
+        Model model = new Model(members, new Founding.Replicas(0, asked), 1, 1);
+
+        assertThat(model.placement.shards().stream().map(Shard::replicas)).containsExactly(directory, replicas, replicas);
     }
 
     @Test
