@@ -62,7 +62,7 @@ Five nodes, `sale.json` cut to 60 s, three and five replicas in turn. The machin
 | --- | --- | --- | --- |
 | 3,000 a second on ten | 1,806, 1,847, 1,826 | 1,905, 2,031, 1,922 | 17-20 / 25-30 ms |
 | 6,000 on five | 748, 742 | 754, 772 | 65-124 / 119-148 ms |
-| 14,000 on five, which is overload | 448, 530 | 464, PENDING | |
+| 14,000 on five, which is overload | 448, 530 | 464, 478 | |
 
 That is 7% in the first row, and under the third that was set as the limit, so five is the default from five nodes up. The figure is probably too low. Rounds take
 whatever CPU there is, so on a crowded machine five replicas pay with larger batches and longer waits, and under overload two followers may simply lag. A quiet machine's peak

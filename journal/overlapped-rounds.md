@@ -3,7 +3,7 @@
 **Problem.** A shard had one round in flight, so a commit or a read first waited for the round before. With 30 ms between
 nodes and a forward, the floor is two round trips and an fsync: about 61 ms. A busy shard took 2.5 round trips at the median and 3 at p99.
 
-**Method.** The simulation's `far-apart` suite, in virtual time: one shard, 100 writes and 100 reads a second through a
+**Method.** The simulation's `far-rounds` suite, in virtual time: one shard, 100 writes and 100 reads a second through a
 follower, and syncs of 1 ms. Each figure is the mean of four seeds, in ms. The two variants are planted in `scripts/planted/rounds.sh`.
 
 | | Write p50 / p99 | Read p50 / p99 |

@@ -18,7 +18,8 @@ plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition 
 plant call-not-driven console gateway/CallDispatcher 'calls.add(inFlightCall' 'if (!inFlightCall.isOver()) calls.add(inFlightCall'
 
 # Storage, reads and the gateway's keys.
-plant ack-before-fsync faults raft/RaftMember 'log.whenDurable(() -> transmit(to, message, 0));' 'transmit(to, message, 0);'
+plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(writtenUpTo)' true \
+  'return wal.isDurable(walPosition);' 'return true;'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
 plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''

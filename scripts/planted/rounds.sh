@@ -8,6 +8,6 @@ plant own-copy-unsynced round-close-calls raft/HeldAcks 'log.isDurable(unsynced.
 plant newest-round-applied far-faults replica/ProposalBatcher 'committing.element()' 'committing.getLast()'
 
 # Rounds that take longer than they must.
-plant one-round-in-flight far-apart replica/RoundPacer 'roundTripMs >= FAR_MS' false
-plant one-append-in-flight far-apart raft/Replication 'if (ahead) {' 'if (false) {'
+plant one-round-in-flight far-rounds replica/RoundPacer 'roundTripMs >= FAR_MS' false
+plant one-append-in-flight far-rounds raft/Replication 'if (ahead) {' 'if (false) {'
 plant waits-for-own-disk far-slow-leader raft/HeldAcks 'acknowledged.reachedBy(majority, counts)' 0

@@ -19,7 +19,7 @@ public final class ShardOptions {
             names = "--replicas",
             paramLabel = "3|5",
             description = "Of each shard, for good. Three survive the loss of one node, and five of two. "
- + "Default: 5 if five nodes have each role, but 3 for bench.")
+                    + "Default: 5 if five nodes have each role, but 3 for bench.")
     private @Nullable Integer replicas;
 
     @Option(

@@ -67,8 +67,7 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
             if (kind.shards > 0) {
                 settings.put(Splits.countSetting(kind.name), Integer.toString(kind.shards));
             }
-            layout.add(
-                    kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), needed);
+            layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), needed);
         }
         return new Placement(clusterId, 1, false, members, layout.shards(), settings);
     }

@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.plan;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +115,8 @@ class PlannerTest {
         IntStream.range(0, withOne).forEach(each -> members.add(Model.node(10 + each, "z0", 4, "a")));
         Model model = new Model(members, new Founding.Replicas(0, asked), 1, 1);
 
-        assertThat(model.placement.shards().stream().map(Shard::replicas)).containsExactly(directory, replicas, replicas);
+        assertThat(model.placement.shards().stream().map(Shard::replicas))
+                .containsExactly(directory, replicas, replicas);
     }
 
     @Test

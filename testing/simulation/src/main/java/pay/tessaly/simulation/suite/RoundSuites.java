@@ -21,7 +21,7 @@ final class RoundSuites {
 
     static Stream<Listed> all() {
         return Stream.of(
-                new Listed(new Suite("far-apart", RoundSuites::brief, world -> List.of(new RoundTrips(world, 0))), 2),
+                new Listed(new Suite("far-rounds", RoundSuites::brief, world -> List.of(new RoundTrips(world, 0))), 2),
                 new Listed(
                         new Suite("far-slow-leader", RoundSuites::brief, world -> List.of(new RoundTrips(world, 60))),
                         2),
