@@ -9,6 +9,7 @@ Drills:
   restart       each of 3 nodes gets SIGTERM and is started again, as soon as the last one is ready
   failover      one of 3 nodes is cut off, then frozen, then killed
   no-ledger     3 ledger nodes are dead for a minute, beside 3 orchestrators
+  one-ledger    one ledger shard takes the whole sale on 3 nodes of its own, and its leader's CPU is noted
   two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
   two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
   no-directory  two of the directory's three nodes are killed, which share no other shard
@@ -143,6 +144,14 @@ drill_no_ledger() {
   done
   start_nodes 4 5 6
   note "it starts"
+}
+
+drill_one_ledger() {
+  for node in 1 2 3; do node_flags[$node]="--roles orchestrator" node_flags[$((node + 3))]="--roles ledger"; done
+  INIT_FLAGS="--ledger-shards 1 ${INIT_FLAGS:-}" found_cluster 6
+  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
+  at "$WARM_S"
+  note_cpu $((HOLD_S - 2)) "$(cluster_json | jq -r '.shards[] | select(.kind == "ledger") | .leader[1:]')"
 }
 
 drill_two_down() {
