@@ -18,6 +18,7 @@ plant split-parents-stream split-ambush checkout/Outbox 'isShared ? parentStream
 # Events.
 plant split-repeats-events split-story events/EventsExtension 'position == 0 ? ownership.firstOwnPosition() : position' position
 plant split-child-first split-story api/FeedPager 'run.parentsEnd > 0 &&' 'false &&'
+plant split-child-unnamed split-unheard events/EventFeed 'kin.lastChild() >= knownShards' false
 
 # Reconciliation.
 plant split-rows-to-parent split-books reconcile/FeedReader 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
@@ -26,4 +27,5 @@ plant split-matches-again split-books reconcile/Matching 'positions.firstFrom(sc
 
 # The child's replicas, and backups.
 plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
-plant split-parent-copied-first split-restore backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'
+plant split-parent-copied-first split-backups backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'
+plant split-backup-lacks-child split-unheard backup/BarrierQuery 'shard >= from' false

@@ -48,9 +48,9 @@ public final class OldCheckouts implements Scenario {
         splitBehindTheDirectorysBack();
         refundAll("first", 600);
         world.wires().censorWith((_, _, packet) -> packet);
-        awaitSplits();
+        splitter.await();
         splitter.askFor(4);
-        awaitSplits();
+        splitter.await();
         Machine dead = world.anyMachine();
         dead.kill();
         refundAll("second", 200);
@@ -63,7 +63,7 @@ public final class OldCheckouts implements Scenario {
         Violation.unless(calls == 6 * CHECKOUTS, "the gateway has %d operations", calls);
     }
 
-    private static String order(int amount, String capture) {
+    static String order(int amount, String capture) {
         return """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "capture": "%s",
                  "legs": [{"seller": "s", "amount": %d}]}""".formatted(capture, amount);
@@ -79,7 +79,7 @@ public final class OldCheckouts implements Scenario {
         Violation.unless(
                 time.passUntil(() -> world.placement().orElseThrow().shards().size() > FIRST_CHILD, PATIENCE_MS),
                 "no child was made");
-        world.wires().censorWith((_, _, packet) -> withoutWritesToDirectory(packet));
+        world.wires().censorWith((_, _, packet) -> Censor.without(packet, message -> message.type() == Message.Type.WRITE && message.target() == Shard.DIRECTORY_ID));
         Violation.unless(
                 time.passUntil(() -> TrueOwners.hasTakenOver(world, FIRST_CHILD), PATIENCE_MS),
                 "the child never took over: %s%s",
@@ -89,24 +89,6 @@ public final class OldCheckouts implements Scenario {
         time.count(
                 "splits that the directory hadn't heard of",
                 splitter.unfinished().isEmpty() ? 0 : 1);
-    }
-
-    private static byte[] withoutWritesToDirectory(byte[] packet) {
-        Decoder in = new Decoder(packet);
-        Encoder kept = new Encoder().number(in.number());
-        while (in.remaining() > 0) {
-            int start = packet.length - in.remaining();
-            Message message = Message.read(in);
-            if (message.type() != Message.Type.WRITE || message.target() != Shard.DIRECTORY_ID) {
-                kept.raw(packet, start, packet.length - in.remaining() - start);
-            }
-        }
-        return kept.toBytes();
-    }
-
-    private void awaitSplits() {
-        time.passUntil(() -> splitter.unfinished().isEmpty(), PATIENCE_MS);
-        Violation.unless(splitter.unfinished().isEmpty(), "%s", splitter.unfinished());
     }
 
     /** @param left what may still be refunded afterwards */

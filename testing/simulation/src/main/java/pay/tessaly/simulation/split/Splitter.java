@@ -52,7 +52,10 @@ public final class Splitter implements Scenario {
         }
     }
 
-    /** Empty once there are at least this many checkout shards, and each owns its ids. */
+    /** Lets time pass until the splits that were asked for are over. */
+void await() { world.time().passUntil(() -> unfinished().isEmpty(), 30_000); Violation.unless(unfinished().isEmpty(), "%s", unfinished()); }
+
+/** Empty once there are at least this many checkout shards, and each owns its ids. */
     static String whyNotSplit(World world, int count) {
         Placement placement = world.placement().orElse(null);
         if (placement == null) {

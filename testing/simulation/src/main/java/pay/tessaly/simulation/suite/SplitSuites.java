@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.split.StaleNode;
+import pay.tessaly.simulation.split.BackupsMidSplit;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -110,7 +112,9 @@ final class SplitSuites {
                                         .withFaultyMs(20_000),
                                 SplitSuites::books),
                         0),
-                new Listed(growth(9, 24), 1),
+                new Listed(new Suite("split-backups", time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(6000), world -> List.of(new BackupsMidSplit(world))), 2),
+new Listed(new Suite("split-unheard", time -> oneShard(time).withFaultyMs(1), world -> List.of(new StaleNode(world))), 2),
+new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
 
