@@ -57,3 +57,32 @@ pace. No step is undone, so there is no abort, and whoever leads the child goes 
 
 A whole generation is split when the nodes would be founded with 1.5 times as many shards. Unequal shards would let the
 largest set the pace, and there are no merges, so a node that only replaces another must split nothing.
+
+## Measured
+
+All on one virtual machine of 32 vCPUs that other jobs kept at a load of 70 to 125, one run each. So only CPU time and
+audits mean anything.
+
+| Run | Result |
+| --- | --- |
+| `OLD_TPAY=... NODES=9 scripts/drill.sh grow 300`: founded by 0.2.2, upgraded, grown from 3 nodes to 9, all under load | 12 checkout shards became 24, and all had settled 21 s after the new nodes started. Every window accepted 100%, and the audit was clean |
+| `scripts/simulate.sh grow-24 --seeds 4`, under faults | 12 became 48 |
+| `scripts/drill.sh steady 250` on 3 nodes, with 12 and with 96 checkout shards | 44% and 56% of a core for each node |
+| `scripts/drill.sh one-ledger 3000` | The leader's reactor used 15% of a core, or 50 us a checkout |
+| The same at 6,000 | 12%, but the checkout nodes were overloaded and accepted 66 to 99% |
+
+Not measured: a split with gigabytes of history, the pause at the split, and the rate of a grown cluster against one that was
+founded large.
+
+**The ledger's ceiling.** 50 us a checkout is 20,000 a second for one shard, and 240,000 for the 12 of a cluster founded
+with three nodes. That is above 200,000, but it is an extrapolation with little margin. The second run suggests that fuller
+batches cost less. Against that, a grown cluster's batches come from eight times as many shards, the busiest seller's shard
+has more than its share, and each ledger leader needs a reactor to itself.
+
+## What the tests got wrong
+
+- The planted bug that takes a parent's image before its child's survived 230 seeds of `split-restore`. Only completed
+  checkouts were made there, and a backup's hold stops those, so the child never got ahead. `split-backups` uses declined ones, and finds it.
+- The fence went by the placement's owner, which lags. It now asks the replicas, and so also catches a parent that calls the
+  gateway for an id that it has given away. Its first version asked only the parent's, and blamed the child when those were down or behind.
+- `grow-24` wanted every node to lead a checkout shard. The only ledger shard's leader is spared those on purpose.

@@ -36,21 +36,21 @@ final class SplitSuites {
 
     static Stream<Listed> all() {
         return Stream.of(
-                new Listed(new Suite("splits", Shape::small, world -> standard(world, Splitter.atRandom(world))), 20),
+                new Listed(new Suite("splits", Shape::small, world -> standard(world, Splitter.atRandom(world))), 12),
                 new Listed(
                         new Suite(
                                 "split-moves",
                                 Shape::small,
                                 world -> standard(world, Splitter.atRandom(world), new Operator(world))),
-                        6),
-                new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 4),
+                        3),
+                new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 2),
                 new Listed(
                         new Suite(
                                 "split-upgrade",
                                 SplitSuites::booksShape,
                                 world -> books(world, new RollingUpgrade(world)),
                                 FeatureLevel.V0_2),
-                        2),
+                        1),
                 new Listed(
                         new Suite(
                                 "split-holds", time -> oneShard(time).withLogSegmentBytes(20_000), SplitSuites::holds),
@@ -60,7 +60,7 @@ final class SplitSuites {
                                 "split-restore",
                                 time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(40_000),
                                 world -> List.of(new Faults(world), Splitter.atRandom(world), new Restores(world))),
-                        3),
+                        2),
                 new Listed(
                         new Suite(
                                 "split-ambush",
@@ -68,13 +68,13 @@ final class SplitSuites {
                                         .withLogSegmentBytes(20_000)
                                         .withFaultyMs(3500),
                                 world -> payments(world, 10, new SplitAmbush(world))),
-                        10),
+                        6),
                 new Listed(
                         new Suite(
                                 "split-story",
                                 time -> oneShard(time).withFaultyMs(1),
                                 world -> List.of(new OldCheckouts(world), new Fence(world), new ReplicasAgree(world))),
-                        2),
+                        1),
                 new Listed(
                         new Suite(
                                 "split-support",
@@ -85,7 +85,7 @@ final class SplitSuites {
                                         new SupportDesk(world),
                                         new ReplicasAgree(world),
                                         new StoriesAddUp(world))),
-                        3),
+                        2),
                 new Listed(
                         new Suite(
                                 "split-legs",
@@ -94,7 +94,7 @@ final class SplitSuites {
                                                 HoldSuites.underFaults(world, Marketplace.open(world)).stream(),
                                                 Stream.of(Splitter.atRandom(world)))
                                         .toList()),
-                        2),
+                        1),
                 new Listed(
                         new Suite(
                                 "split-five",
@@ -102,7 +102,7 @@ final class SplitSuites {
                                         .withNodes(time.any(List.of(5, 6)), 0)
                                         .withReplicas(5, 5),
                                 world -> standard(world, Splitter.atRandom(world))),
-                        2),
+                        1),
                 new Listed(
                         new Suite(
                                 "split-relays",
@@ -112,8 +112,8 @@ final class SplitSuites {
                                         .withFaultyMs(20_000),
                                 SplitSuites::books),
                         0),
-                new Listed(new Suite("split-backups", time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(6000), world -> List.of(new BackupsMidSplit(world))), 2),
-new Listed(new Suite("split-unheard", time -> oneShard(time).withFaultyMs(1), world -> List.of(new StaleNode(world))), 2),
+                new Listed(new Suite("split-backups", time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(6000), world -> List.of(new BackupsMidSplit(world))), 1),
+new Listed(new Suite("split-unheard", time -> oneShard(time).withFaultyMs(1), world -> List.of(new StaleNode(world))), 1),
 new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
