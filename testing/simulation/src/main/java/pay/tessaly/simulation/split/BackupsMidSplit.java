@@ -39,12 +39,18 @@ public final class BackupsMidSplit implements Scenario {
         splitter = Splitter.onDemand(world);
         splitter.askFor(4);
         time.repeat(
-                10, world::isFaulty, () -> world.client().call("PUT", "/v1/checkouts/d" + checkouts++, DECLINED, _ -> {}));
-        time.repeat(20, world::isFaulty, () -> world.client().call("POST", "/v1/backup", "", reply -> {
-            if (reply.isSuccess()) {
-                manifests.add(Manifest.read(new Decoder(reply.body().path("data").binaryValue())));
-            }
-        }));
+                10,
+                world::isFaulty,
+                () -> world.client().call("PUT", "/v1/checkouts/d" + checkouts++, DECLINED, _ -> {}));
+        time.repeat(
+                20,
+                world::isFaulty,
+                () -> world.client().call("POST", "/v1/backup", "", reply -> {
+                    if (reply.isSuccess()) {
+                        manifests.add(Manifest.read(
+                                new Decoder(reply.body().path("data").binaryValue())));
+                    }
+                }));
     }
 
     @Override

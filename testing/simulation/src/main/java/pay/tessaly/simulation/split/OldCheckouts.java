@@ -3,8 +3,6 @@ package pay.tessaly.simulation.split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.check.TrueOwners;
@@ -79,7 +77,10 @@ public final class OldCheckouts implements Scenario {
         Violation.unless(
                 time.passUntil(() -> world.placement().orElseThrow().shards().size() > FIRST_CHILD, PATIENCE_MS),
                 "no child was made");
-        world.wires().censorWith((_, _, packet) -> Censor.without(packet, message -> message.type() == Message.Type.WRITE && message.target() == Shard.DIRECTORY_ID));
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet,
+                        message -> message.type() == Message.Type.WRITE && message.target() == Shard.DIRECTORY_ID));
         Violation.unless(
                 time.passUntil(() -> TrueOwners.hasTakenOver(world, FIRST_CHILD), PATIENCE_MS),
                 "the child never took over: %s%s",

@@ -53,9 +53,12 @@ public final class Splitter implements Scenario {
     }
 
     /** Lets time pass until the splits that were asked for are over. */
-void await() { world.time().passUntil(() -> unfinished().isEmpty(), 30_000); Violation.unless(unfinished().isEmpty(), "%s", unfinished()); }
+    void await() {
+        world.time().passUntil(() -> unfinished().isEmpty(), 30_000);
+        Violation.unless(unfinished().isEmpty(), "%s", unfinished());
+    }
 
-/** Empty once there are at least this many checkout shards, and each owns its ids. */
+    /** Empty once there are at least this many checkout shards, and each owns its ids. */
     static String whyNotSplit(World world, int count) {
         Placement placement = world.placement().orElse(null);
         if (placement == null) {

@@ -26,8 +26,9 @@ public final class StaleNode implements Scenario {
         stale.start();
         Violation.unless(world.time().passUntil(world::isReady, 30_000), "a node never joined: %s", world);
         world.wires()
-                .censorWith((_, to, packet) ->
-                        to == stale ? Censor.without(packet, message -> message.type() == Message.Type.GOSSIP) : packet);
+                .censorWith((_, to, packet) -> to == stale
+                        ? Censor.without(packet, message -> message.type() == Message.Type.GOSSIP)
+                        : packet);
         Splitter splitter = Splitter.onDemand(world);
         splitter.askFor(2);
         splitter.await();

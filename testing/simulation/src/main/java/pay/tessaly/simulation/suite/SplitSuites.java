@@ -1,7 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.split.StaleNode;
-import pay.tessaly.simulation.split.BackupsMidSplit;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -18,10 +16,12 @@ import pay.tessaly.simulation.payments.ExpiringHolds;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.Operator;
+import pay.tessaly.simulation.split.BackupsMidSplit;
 import pay.tessaly.simulation.split.Growth;
 import pay.tessaly.simulation.split.OldCheckouts;
 import pay.tessaly.simulation.split.SplitAmbush;
 import pay.tessaly.simulation.split.Splitter;
+import pay.tessaly.simulation.split.StaleNode;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.support.StoriesAddUp;
 import pay.tessaly.simulation.support.SupportDesk;
@@ -112,9 +112,21 @@ final class SplitSuites {
                                         .withFaultyMs(20_000),
                                 SplitSuites::books),
                         0),
-                new Listed(new Suite("split-backups", time -> oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(6000), world -> List.of(new BackupsMidSplit(world))), 1),
-new Listed(new Suite("split-unheard", time -> oneShard(time).withFaultyMs(1), world -> List.of(new StaleNode(world))), 1),
-new Listed(growth(9, 24), 1),
+                new Listed(
+                        new Suite(
+                                "split-backups",
+                                time -> oneShard(time)
+                                        .withLogSegmentBytes(1 << 20)
+                                        .withFaultyMs(6000),
+                                world -> List.of(new BackupsMidSplit(world))),
+                        1),
+                new Listed(
+                        new Suite(
+                                "split-unheard",
+                                time -> oneShard(time).withFaultyMs(1),
+                                world -> List.of(new StaleNode(world))),
+                        1),
+                new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
     }
 
