@@ -64,5 +64,8 @@ A wiped node's copy was never paced, and shows no clear gain. In the 46 s run al
 succeeded later, bar 0.005% of one window. The cause wasn't found: it didn't recur with a probe on the disk. The other runs refused none. The audits were clean, except that the
 first run's two sales were cut short, and had a gap of about 20 s between them. The last run's sale ended some 15 s before its copy.
 
-These are the steps of `LARGE_ORDERS=1 scripts/drill.sh rebuild 2000`, played by hand on one history, and on the code of 479015a with and without this change. The sources shared their files, which were in the
+The drill itself, with about 250 MB on nodes of one core, replaced a node in 18 s, and in 124 s at a load average of about 125. So something else holds moves up on a starved
+machine, and that run kept no logs.
+
+The 21 GB runs are the steps of `LARGE_ORDERS=1 scripts/drill.sh rebuild 2000`, played by hand on one history, and on the code of 479015a with and without this change. The sources shared their files, which were in the
 page cache, and the orders were large, so there were a seventh as many keys to index as in a sale's history. Cold disks and real networks are unmeasured.
