@@ -30,7 +30,7 @@ The row at 82% is [a fault that these runs found](slow-nodes.md#a-cascade-on-bus
 
 ## Where the CPU goes
 
-Shares of async-profiler's samples on three machines at 20,000, with 673b1aa. The floor wasn't profiled.
+Shares of async-profiler's samples on three machines at 20,000, with 673b1aa.
 
 | | % | | % |
 | --- | --- | --- | --- |
@@ -59,6 +59,8 @@ On three machines at 25,000, from 215 us for each offered checkout with 82% acce
 
 **The wrong guess** was to read the first two rows as gains. A refused checkout is cheap, so CPU for each *offered*
 checkout falls as a setting gets worse. Only CPU for each accepted one compares, and that didn't move.
+
+[Behind the commit](behind-the-commit.md) has the floor's own profile beside the product's, and later attempts.
 
 **Not tried:** followers that store a leader's results without running the saga again, and a collector without long pauses
 on small nodes. They address the largest share of the profile and the p99.
