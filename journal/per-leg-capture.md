@@ -36,8 +36,9 @@ It also took any void as proof that the checkout was undone, and would have refu
 cluster captured whole and refunded would credit the seller with refunded money.
 
 The first version let a whole capture through, on the ground that no client mixes the two. But the restored books show such a hold as
-untouched, so a job that captures old holds would. It now gets 503 until one search for each leg has come back. It doesn't wait the
-65 s that proof takes, since that would stop every shipment. So a leg's capture that is still held up on its way to the gateway can be missed.
+untouched, so a job that captures old holds would. The second version waited for one search for each leg, and not the 65 s that proof takes, so as not to stop
+shipments. That missed a leg's capture which was still held up, and then charged for the dropped legs. It now waits for the proof, as a cancel does:
+a minute's delay after a restore costs less than a wrong charge. Captures of single legs, and holds that are new, don't wait.
 
 ## Shortcuts that don't apply
 

@@ -14,4 +14,5 @@ plant leg-void-undoes restored-legs recovery/Recovery '!result.reason().equals(P
 plant leg-terms-forgotten restored-legs recovery/Recovery 'LegTerms.ofLabel(result.reason())' null
 plant leg-cancel-unsearched restored-legs recovery/Recovery 'checkout.awaitsCallOn(seller) &&' 'false &&'
 plant whole-over-legs restored-legs recovery/Recovery ': isLookingForLegs(checkout)' ': false'
+plant whole-before-proof restored-legs recovery/Recovery 'absentForGood && result.isFinal()) {' 'true) {'
 plant leg-proves-others restored-legs recovery/Recovery 'if (!capture.isPerLeg())' 'if (true)'

@@ -141,7 +141,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         lines.add(paused ? """
                 New refunds and payouts are still paused, since the gateway's feed shows neither pending nor failed ones.
-                Once your services have sent all theirs again, run `tpay recover --resume`.""" : "Refunds and payouts are resumed.");
+                Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : "Refunds and payouts are resumed.");
         if (finish) {
             lines.add("The gateway is no longer searched first.");
         }

@@ -61,9 +61,6 @@ public final class Recovery {
 
     private final Set<String> searchingForCaptures = new HashSet<>();
 
-    /** Holds of which a search has shown no capture, though one that is held up may yet come. */
-    private final Set<String> seemUncaptured = new HashSet<>();
-
     private Recovery(Reactor reactor, Leader leader, CallDispatcher dispatcher, Gateway gateway) {
         this.reactor = reactor;
         this.leader = leader;
@@ -220,7 +217,8 @@ public final class Recovery {
 
     /**
      * Whether a hold that is to be captured whole is first being searched for legs that were captured alone. Capturing all of
-     * such a one would charge for legs that were dropped, or refund those that shipped. It waits for one search, not for proof.
+     * such a one would charge for legs that were dropped, or refund those that shipped. One empty search is not enough,
+     * since a leg's capture may still be on its way to the gateway, or not show yet.
      */
     private boolean isLookingForLegs(Checkout checkout) {
         String id = checkout.key();
@@ -228,7 +226,7 @@ public final class Recovery {
                 || !dispatcher.level().atLeast(FeatureLevel.V0_3)
                 || !checkout.awaitsCaptureRequest()
                 || provedNew.contains(id)
-                || seemUncaptured.contains(id)) {
+                || provedUnfinished.contains(id)) {
             return false;
         }
         if (searchingForCaptures.add(id)) {
@@ -251,7 +249,6 @@ public final class Recovery {
                 askAgain(capture, LegTerms.ofLabel(result.reason()));
                 return;
             }
-            seemUncaptured.add(checkout);
             if (absentForGood && result.isFinal()) {
                 provedUnfinished.add(checkout);
             }
@@ -338,7 +335,6 @@ public final class Recovery {
         provedUnfinished.remove(sagaKey);
         provedNew.remove(sagaKey);
         searchingForCaptures.remove(sagaKey);
-        seemUncaptured.remove(sagaKey);
     }
 
     public void tick() {

@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,6 +10,8 @@ import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -18,7 +23,9 @@ import tools.jackson.databind.JsonNode;
 /** Holds whose legs were captured after the backup. The restored cluster must book each as it was, and move no money again. */
 public final class RestoredLegs implements Scenario {
     private static final String REDUCED = "{\"amount\": 600, \"fee\": 7, \"tax\": 33}";
-    private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "swept", "expired");
+    private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "swept", "expired", "delayed");
+    private static final Response NOTHING_FOUND =
+            new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8));
     private static final long WEEK_MS = 7 * 86_400_000L;
 
     private final World world;
@@ -60,7 +67,13 @@ public final class RestoredLegs implements Scenario {
 
         world.machines().forEach(Machine::kill);
         world.time().passMs(2 * 86_400_000);
+        world.gateway().intercept(request -> request.target().contains(":c:delayed:") ? NOTHING_FOUND : null);
         new RestoreSteps(world).startAndPromote(copy, backup);
+
+        // This one's capture was held up, and shows only after the first searches.
+        world.time().afterMs(30_000, () -> world.gateway().intercept(_ -> null));
+        List<Reply> sweptEarly = new ArrayList<>();
+        client.insist("POST", "/v1/checkouts/delayed/capture", "", sweptEarly::add);
 
         // Its void is no sign that it was undone.
         expect(post("resent/legs/a/capture", REDUCED), "/legs/0/status", "captured");
@@ -76,10 +89,12 @@ public final class RestoredLegs implements Scenario {
             expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");
         }
         world.time().passMs(70_000);
-        for (String id : List.of("resent", "forgotten", "swept")) {
+        Violation.unless(!sweptEarly.isEmpty(), "a whole capture still waits for the search");
+        expect(sweptEarly.getFirst(), "/code", "captured_per_leg");
+        for (String id : List.of("resent", "forgotten", "swept", "delayed")) {
             expect(post(id + "/legs/b/cancel", ""), "/legs/1/status", "canceled");
         }
-        for (String id : List.of("forgotten", "swept")) {
+        for (String id : List.of("forgotten", "swept", "delayed")) {
             expect(post(id + "/legs/c/cancel", ""), "/legs/2/status", "canceled");
         }
         for (String id : HOLDS) {
