@@ -22,3 +22,12 @@ events a second on a shard. The window therefore counts from the newest request 
 acknowledgements do, with 128 as a hard limit. A request that hangs is overtaken and stops counting.
 
 A 400 or 422 is about the event, so it pauses nothing. Eight other failures in a row mean that the receiver is down.
+
+## The lag, and 410
+
+The lag first came from samples of the archive's end, in the leader's memory. Each change of leader reset it, so restarts could keep
+the alert quiet. Storing the samples would have cost a commit each. It is now the age of the first owed event, by that event's own time, which
+costs one short scan a second while the position moves.
+
+Standard Webhooks says that 410 disables an endpoint. Removing the webhook would let one faulty deployment of a receiver lose events, so 410
+suspends it, as a restore does, and the lag's alert still fires.

@@ -125,6 +125,7 @@ class EventsIT {
             PUT | /v1/webhooks/w | {'url':'RECEIVER','types':['checkout.done']} | types
             PUT | /v1/webhooks/w | {'url':'RECEIVER','types':[]} | types
             PUT | /v1/webhooks/w | {'url':'RECEIVER','secret':'whsec_AAAAAAAAA'} | secret
+            PUT | /v1/webhooks/w | {'url':'RECEIVER','secret':'whsec_c2VjcmV0'} | secret
             """)
     void badInputIsNamed(String method, String target, String body, String field) throws InterruptedException {
         var answer = market.send(

@@ -1,5 +1,7 @@
 package pay.tessaly.api.events;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.BiConsumer;
 import pay.tessaly.api.LegView;
 import pay.tessaly.api.Views;
@@ -18,6 +20,7 @@ import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
 import tools.jackson.core.JsonGenerator;
 
@@ -44,26 +47,34 @@ public final class EventViews {
             case Stored.CHECKOUT -> {
                 Checkout checkout = Checkout.read(key, in);
                 yield new Event.View(
-                        "checkout." + Json.name(checkout.phase()), key, json -> showCheckout.accept(checkout, json));
+                        "checkout." + Json.name(checkout.phase()),
+                        key,
+                        checkout.changedAtMs(),
+                        json -> showCheckout.accept(checkout, json));
             }
             case Stored.ENDED_LEG -> {
                 EndedLeg ended = EndedLeg.read(key, in);
                 yield new Event.View(
                         "leg." + LegView.status(ended.checkout(), ended.leg()),
                         key,
+                        requireNonNull(ended.checkout().perLeg()).endedAtMs(ended.leg()),
                         json -> showCheckout.accept(
                                 ended.checkout(), json.writeStringProperty("seller", ended.seller())));
             }
             case Stored.CHALLENGE_STEP -> {
                 Checkout checkout = Checkout.read(Challenges.checkoutOf(key), in);
                 yield new Event.View(
-                        "checkout." + Challenges.stepOf(key), key, json -> showCheckout.accept(checkout, json));
+                        "checkout." + Challenges.stepOf(key),
+                        key,
+                        checkout.changedAtMs(),
+                        json -> showCheckout.accept(checkout, json));
             }
             case Stored.REFUND -> {
                 Refund refund = Refund.read(key, in);
                 yield new Event.View(
                         refund.phase() == Refund.Phase.SUCCEEDED ? "refund.succeeded" : "refund.failed",
                         key,
+                        refund.finishedAtMs(),
                         json -> Views.refund(refund, json));
             }
             case Stored.PAYOUT -> {
@@ -72,22 +83,26 @@ public final class EventViews {
                 yield new Event.View(
                         left ? "payout." + Json.name(payout.phase()) : "payout.failed",
                         payout.version() > FIRST_RETURN_VERSION ? key + ' ' + payout.version() : key,
+                        payout.phase() == Payout.Phase.RETURNED ? FinishTime.UNKNOWN : payout.finishedAtMs(),
                         json -> Views.payout(payout, json));
             }
             case Stored.LATE_FACT -> {
                 LateFact fact = LateFact.read(in);
-                yield new Event.View(Event.typeOf(fact), key, json -> LateFactRoute.view(fact, json));
+                yield new Event.View(
+                        Event.typeOf(fact), key, fact.bookedAtMs(), json -> LateFactRoute.view(fact, json));
             }
             case Stored.BREAK -> {
                 Break found = Break.read(in);
                 yield new Event.View(
                         found.isOpen() ? "break.opened" : "break.resolved",
                         found.id() + ' ' + found.foundAtMs() + ' ' + found.version(),
+                        found.isOpen() ? found.foundAtMs() : found.changedAtMs(),
                         json -> BreakRoutes.view(found, json));
             }
             case Stored.RELEASED_FUNDS -> {
                 Funds funds = Funds.read(in);
-                yield new Event.View("funds.released", key, json -> PendingRoutes.view(funds, json));
+                yield new Event.View(
+                        "funds.released", key, funds.releasedAtMs(), json -> PendingRoutes.view(funds, json));
             }
             default -> throw MalformedException.unknown("event", event.kind());
         };

@@ -51,16 +51,15 @@ public record WebhookRoutes(Seal seal) {
         if (!Event.TYPES.containsAll(types)) {
             throw body.invalid("types", "must be among " + String.join(", ", Event.TYPES));
         }
-        String given = body.has("secret") ? secret(body) : null;
         List<Webhook> all = Webhook.allIn(exchange.placement());
         Optional<Webhook> known =
                 all.stream().filter(webhook -> webhook.id().equals(id)).findFirst();
         if (known.isEmpty() && all.size() >= MAX_WEBHOOKS) {
             throw new Problem(409, "too_many_webhooks", "a cluster has " + MAX_WEBHOOKS + " webhooks at most");
         }
-        String secret = given != null
-                ? given
-                : known.map(webhook -> seal.open(webhook.sealedSecret())).orElseGet(WebhookRoutes::newSecret);
+        String kept = known.map(webhook -> seal.open(webhook.sealedSecret())).orElseGet(WebhookRoutes::newSecret);
+        // Release 0.2 took shorter secrets, and a webhook may keep the one that it has.
+        String secret = !body.has("secret") || body.text("secret").equals(kept) ? kept : secret(body);
         EventFeed.readEnds(exchange, ends -> {
             Webhook webhook = new Webhook(
                     id,
@@ -96,15 +95,16 @@ public record WebhookRoutes(Seal seal) {
     private static String secret(Fields body) {
         String secret = body.text("secret");
         try {
-            if (secret.length() <= MAX_SECRET_CHARS) {
-                var _ = new WebhookSecret(secret);
+            if (secret.length() <= MAX_SECRET_CHARS && new WebhookSecret(secret).bytes() >= SECRET_BYTES) {
                 return secret;
             }
         } catch (IllegalArgumentException _) {
             // Answered below.
         }
         throw body.invalid(
-                "secret", "must be whsec_ and then its bytes in base64, " + MAX_SECRET_CHARS + " characters at most");
+                "secret",
+                "must be whsec_ and then " + SECRET_BYTES + " bytes or more in base64, " + MAX_SECRET_CHARS
+                        + " characters at most");
     }
 
     private static String newSecret() {

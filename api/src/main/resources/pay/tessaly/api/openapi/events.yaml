@@ -13,7 +13,7 @@ calls:
     answers: {200: Webhook}
   POST /v1/webhooks/{id}/reinstate:
     operationId: reinstateWebhook
-    summary: Send again to a webhook that a restore suspended
+    summary: Send again to a webhook that a restore or a 410 suspended
     answers: {200: Webhook}
   GET /v1/webhooks:
     operationId: listWebhooks
@@ -32,7 +32,8 @@ schemas:
     properties:
       id: {type: string, description: The same in every copy of the event.}
       type: {$ref: EventType}
-      data: {type: object, description: 'A Checkout, Refund, Payout, LateFact or Break, as the type says.'}
+      timestamp: {type: string, format: date-time, description: When it happened. Refunds and payouts that release 0.2 ended lack it.}
+      data: {type: object, additionalProperties: true, description: 'A Checkout, Refund, Payout, LateFact, Break or Funds, as the type says.'}
   EventPage:
     type: object
     required: [events, next, more]
@@ -46,7 +47,7 @@ schemas:
     properties:
       url: {type: string, maxLength: 2000}
       types: {type: array, minItems: 1, items: {$ref: EventType}, description: The default is all.}
-      secret: {type: string, description: whsec_ and then its bytes in base64. By default one is made.}
+      secret: {type: string, description: whsec_ and then 24 bytes or more in base64. By default one is made.}
   Webhook:
     type: object
     required: [id]

@@ -12,7 +12,9 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.WebhookSecret;
@@ -26,6 +28,7 @@ import pay.tessaly.http.Response;
  */
 public final class Delivery {
     private static final int PAGE_EVENTS = 32;
+    private static final int GONE = 410;
     private static final long TIMEOUT_MS = 15_000;
     private static final long FIRST_REST_MS = 1000;
     private static final long MAX_REST_MS = 30_000;
@@ -54,7 +57,8 @@ public final class Delivery {
     private final Function<Event, Event.View> views;
     private final DeliveryWindow window;
     private final Backlog backlog;
-    private final DeliveryLag lag = new DeliveryLag();
+    private final DeliveryLag lag;
+    private final Reactor reactor;
     private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
     /** The positions of the events that are unsent or in flight. */
     private final Set<Long> open = new TreeSet<>();
@@ -67,6 +71,7 @@ public final class Delivery {
     private long retryDueMs = Long.MIN_VALUE;
     private String problem = "";
     private boolean due;
+    private boolean suspending;
     private boolean ended;
 
     Delivery(Webhook webhook, DeliveryPosition position, EventsExtension extension, Leader leader) {
@@ -79,6 +84,8 @@ public final class Delivery {
         receiver = extension.receivers.open(
                 extension.reactor.index(), webhook.url().resolve("/"));
         views = extension.views;
+        reactor = extension.reactor;
+        lag = new DeliveryLag(archive, event -> extension.views.apply(event).atMs());
         window = new DeliveryWindow(
                 loop, () -> extension.reactor.view().placement().shards().size());
         next = position.next();
@@ -86,7 +93,11 @@ public final class Delivery {
     }
 
     void proceed() {
-        if (ended || !window.hasRoom() || leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
+        if (ended
+                || suspending
+                || !WebhookSuspension.maySend(webhook, reactor.view().placement())
+                || !window.hasRoom()
+                || leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
             return;
         }
         if (secret == null) {
@@ -201,7 +212,25 @@ public final class Delivery {
             restsInARow = 0;
             problem = backlog.isEmpty() ? "" : problem;
         }
+        if (status == GONE) {
+            suspend();
+        }
         proceedSoon();
+    }
+
+    /** If the directory can't be written, deliveries go on, and the next 410 tries again. */
+    private void suspend() {
+        if (ended
+                || suspending
+                || WebhookSuspension.isSuspended(webhook, reactor.view().placement())) {
+            return;
+        }
+        suspending = true;
+        reactor.router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        WebhookSuspension.ofGone(webhook, loop.random().nextLong()),
+                        _ -> leader.later(FIRST_REST_MS, () -> suspending = false));
     }
 
     Webhook webhook() {
@@ -217,11 +246,11 @@ public final class Delivery {
 
     /** Called about once a second. */
     void sampleLag() {
-        lag.note(loop.nowMs(), archive.end(), position().acknowledged());
+        lag.note(loop.wallMs(), position().acknowledged());
     }
 
     long lagMs() {
-        return lag.lagMs(loop.nowMs());
+        return lag.lagMs(loop.wallMs());
     }
 
     Status status() {

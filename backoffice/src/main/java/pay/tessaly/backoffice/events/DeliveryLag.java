@@ -1,51 +1,46 @@
 package pay.tessaly.backoffice.events;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.function.ToLongFunction;
+import pay.tessaly.base.Archive;
+import pay.tessaly.money.saga.FinishTime;
 
-/**
- * Tells how long ago the first undelivered position of an archive was written, from samples of the archive's end. A new
- * leader has none of the past, so it counts from when it began.
- */
+/** The age of a webhook's first undelivered event. It goes by the event's own time, so a change of leader doesn't reset it. */
 final class DeliveryLag {
-    static final int MAX_SAMPLES = 512;
+    private static final long NONE = Long.MAX_VALUE;
 
-    private record Sample(long atMs, long end) {}
+    private final Archive archive;
+    private final ToLongFunction<Event> timeOf;
+    private long delivered = -1;
+    private long searchedTo;
+    private long oldestMs = NONE;
 
-    /** Oldest first. Each ends past all that is delivered. */
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-
-    private long everyMs;
-
-    /** @param delivered no event before this position is owed */
-    void note(long nowMs, long end, long delivered) {
-        while (!samples.isEmpty() && samples.getFirst().end <= delivered) {
-            samples.removeFirst();
-        }
-        if (samples.size() < MAX_SAMPLES / 4) {
-            everyMs = 0;
-        }
-        Sample last = samples.peekLast();
-        if (end > delivered && (last == null || (end > last.end && nowMs - last.atMs >= everyMs))) {
-            samples.add(new Sample(nowMs, end));
-        }
-        if (samples.size() > MAX_SAMPLES) {
-            dropEveryOther();
-            everyMs = (nowMs - samples.getFirst().atMs) / samples.size();
-        }
+    DeliveryLag(Archive archive, ToLongFunction<Event> timeOf) {
+        this.archive = archive;
+        this.timeOf = timeOf;
     }
 
-    private void dropEveryOther() {
-        boolean drop = false;
-        for (Iterator<Sample> each = samples.iterator(); each.hasNext(); drop = !drop) {
-            each.next();
-            if (drop) {
-                each.remove();
+    /**
+     * Reads one page of the archive at most, and none while the oldest event stays the same.
+     *
+     * @param deliveredNow no event before this position is owed
+     */
+    void note(long wallMs, long deliveredNow) {
+        if (deliveredNow != delivered) {
+            delivered = deliveredNow;
+            searchedTo = deliveredNow;
+            oldestMs = NONE;
+        }
+        EventPage page = oldestMs == NONE && searchedTo < archive.end() ? EventPage.scan(archive, searchedTo, 1) : null;
+        if (page != null) {
+            searchedTo = page.next();
+            for (Event oldest : page.events()) {
+                long atMs = timeOf.applyAsLong(oldest);
+                oldestMs = atMs == FinishTime.UNKNOWN ? wallMs : atMs;
             }
         }
     }
 
-    long lagMs(long nowMs) {
-        return samples.isEmpty() ? 0 : nowMs - samples.getFirst().atMs;
+    long lagMs(long wallMs) {
+        return Math.max(0, wallMs - oldestMs);
     }
 }

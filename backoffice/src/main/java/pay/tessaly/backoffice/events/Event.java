@@ -10,7 +10,9 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
 import tools.jackson.core.JsonGenerator;
 
@@ -39,16 +41,21 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             "break.resolved",
             "funds.released");
 
-    /** @param subject with the type, it names the event, also after a restore */
-    public record View(String type, String subject, Consumer<JsonGenerator> data) {
+    /**
+     * @param subject with the type, it names the event, also after a restore
+     * @param atMs when it happened, or {@link FinishTime#UNKNOWN} if release 0.2 kept no time
+     */
+    public record View(String type, String subject, long atMs, Consumer<JsonGenerator> data) {
         String id() {
             return "evt_" + UUID.nameUUIDFromBytes((type + ' ' + subject).getBytes(UTF_8));
         }
 
         public void write(JsonGenerator json) {
-            data.accept(json.writeStringProperty("id", id())
-                    .writeStringProperty("type", type)
-                    .writeObjectPropertyStart("data"));
+            json.writeStringProperty("id", id()).writeStringProperty("type", type);
+            if (atMs != FinishTime.UNKNOWN) {
+                json.writeStringProperty("timestamp", Json.time(atMs));
+            }
+            data.accept(json.writeObjectPropertyStart("data"));
             json.writeEndObject();
         }
     }

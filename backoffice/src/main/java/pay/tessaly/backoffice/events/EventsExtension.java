@@ -127,9 +127,7 @@ public final class EventsExtension implements StateMachineExtension {
         public void tick() {
             Placement placement = extension.reactor.view().placement();
             follow(placement);
-            deliveries.values().stream()
-                    .filter(delivery -> WebhookSuspension.maySend(delivery.webhook(), placement))
-                    .forEach(Delivery::proceed);
+            deliveries.values().forEach(Delivery::proceed);
             long nowMs = extension.reactor.loop().nowMs();
             if (nowMs >= commitDueMs && !deliveries.isEmpty()) {
                 commitDueMs = nowMs + COMMIT_MS;

@@ -2,16 +2,29 @@ package pay.tessaly.backoffice.events;
 
 import java.util.Map;
 import java.util.stream.Collectors;
+import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.recovery.RecoveryStage;
 
-/** A restore suspends every webhook, since any may have been removed after the backup. A suspended one keeps its place. */
+/**
+ * A restore suspends every webhook, since any may have been removed after the backup. A receiver suspends its own by
+ * answering 410, as Standard Webhooks specifies. A suspended webhook keeps its place.
+ */
 public final class WebhookSuspension {
+    private static final String AT_ANY_ADDRESS = "yes";
+
     private WebhookSuspension() {}
 
     /** The settings that suspend them all. */
     public static Map<String, String> ofAll(Placement placement) {
-        return Webhook.allIn(placement).stream().collect(Collectors.toMap(WebhookSuspension::setting, _ -> "yes"));
+        return Webhook.allIn(placement).stream()
+                .collect(Collectors.toMap(WebhookSuspension::setting, _ -> AT_ANY_ADDRESS));
+    }
+
+    /** It names the address that is gone, so that giving the webhook another one ends it. */
+    static DirectoryCommand ofGone(Webhook webhook, long changeId) {
+        return new DirectoryCommand.Configure(
+                changeId, setting(webhook), webhook.url().toString());
     }
 
     public static String setting(Webhook webhook) {
@@ -19,7 +32,9 @@ public final class WebhookSuspension {
     }
 
     public static boolean isSuspended(Webhook webhook, Placement placement) {
-        return placement.settings().containsKey(setting(webhook));
+        String at = placement.settings().get(setting(webhook));
+        return at != null
+                && (at.equals(AT_ANY_ADDRESS) || at.equals(webhook.url().toString()));
     }
 
     static boolean maySend(Webhook webhook, Placement placement) {

@@ -29,6 +29,10 @@ public final class WebhookSecret {
         key = new SecretKeySpec(Base64.getDecoder().decode(written.substring(PREFIX.length())), "HmacSHA256");
     }
 
+    public int bytes() {
+        return key.getEncoded().length;
+    }
+
     public String sign(String id, String timestamp, byte[] body) {
         Mac mac = macs.get();
         mac.update((id + '.' + timestamp + '.').getBytes(UTF_8));

@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Follows the event feed, and receives webhooks unreliably, refusing some until the end. The feed has each outcome once, and the webhook at least once. */
 public final class Subscribers implements Scenario {
     private static final JsonMapper JSON = new JsonMapper();
-    private static final String SECRET = "whsec_c3Vic2NyaWJlcnM=";
+    private static final String SECRET = "whsec_c3Vic2NyaWJlcnNzdWJzY3JpYmVyczI0";
     private static final List<String> RETURNS = List.of("refunded", "charged_back");
     private static final String FEED = "/v1/events?limit=7&after=";
 

@@ -1,0 +1,130 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class WebhookDeliveryTest {
+    private static final String ORDER = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 900}]}""";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
+    private final List<JsonNode> taken = new ArrayList<>();
+    private int requests;
+    private int status = 204;
+
+    @BeforeEach
+    void found() {
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+        world.receiveWebhooks((request, respond) -> {
+            requests++;
+            if (status == 204) {
+                taken.add(JsonMapper.shared().readTree(request.body()));
+            }
+            respond.accept(new Response(status, Headers.NONE, new byte[0]));
+        });
+        sendTo("hooks");
+    }
+
+    @Test
+    void anEventSaysWhenItHappened() {
+        sell("c");
+        put("/v1/checkouts/c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
+        put("/v1/sellers/s/payouts/p?wait=9", "{\"currency\": \"USD\", \"amount\": 5}");
+        time.passMs(3000);
+
+        assertThat(taken)
+                .hasSize(3)
+                .allSatisfy(event -> assertThat(event.get("timestamp")).isEqualTo(event.at("/data/finished_at")));
+    }
+
+    @Test
+    void aReceiverThatIsGoneIsLeftAloneAndMissesNothingOnceItIsReinstated() {
+        goAway();
+        world.client().await("POST", "/v1/webhooks/shop/reinstate", "");
+        expectBothSales();
+    }
+
+    @Test
+    void anotherAddressEndsTheSuspensionToo() {
+        goAway();
+        sendTo("moved");
+        expectBothSales();
+    }
+
+    @Test
+    void theLagOutlastsItsLeaderAndFallsAsTheBacklogIsTaken() {
+        status = 500;
+        sell("c");
+        time.passMs(100_000);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        assertThat(time.passUntil(world::isReady, 30_000)).isTrue();
+        time.passMs(3000);
+        assertThat(lagS()).isBetween(103.0, 135.0);
+
+        status = 204;
+        time.passMs(35_000);
+        assertThat(lagS()).isZero();
+    }
+
+    private void goAway() {
+        status = 410;
+        sell("c1");
+        time.passMs(3000);
+        int before = requests;
+        sell("c2");
+        time.passMs(60_000);
+        assertThat(requests).isEqualTo(before);
+        assertThat(world.client()
+                        .get("/v1/webhooks")
+                        .at("/webhooks/0/suspended")
+                        .asBoolean())
+                .isTrue();
+        status = 204;
+    }
+
+    private void expectBothSales() {
+        time.passMs(35_000);
+        assertThat(taken).map(event -> event.at("/data/id").asString()).containsOnly("c1", "c2");
+    }
+
+    private double lagS() {
+        String series = "tpay_webhook_lag_seconds{webhook=\"shop\"} ";
+        Request scrape =
+                new Request("GET", "/metrics", Headers.of("authorization", "Bearer " + Client.ADMIN_KEY), new byte[0]);
+        List<Response> answers = new ArrayList<>();
+        world.machines().forEach(machine -> machine.handle(scrape, answers::add));
+        time.passUntil(() -> answers.size() == world.machines().size(), 5000);
+        return answers.stream()
+                .flatMap(answer -> new String(answer.body(), UTF_8).lines())
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .max()
+                .orElseThrow();
+    }
+
+    private void sendTo(String path) {
+        put("/v1/webhooks/shop", "{\"url\": \"http://shop/" + path + "\"}");
+    }
+
+    private void sell(String id) {
+        put("/v1/checkouts/" + id + "?wait=9", ORDER);
+    }
+
+    private void put(String target, String json) {
+        assertThat(world.client().await("PUT", target, json).status()).isEqualTo(200);
+    }
+}
