@@ -2,10 +2,14 @@ package pay.tessaly.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.shard.Ids;
 
@@ -15,6 +19,18 @@ public final class Valid {
     private static final int MAX_TOKEN_CHARS = 255;
     private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
             .map(Currency::getCurrencyCode)
+            .collect(Collectors.toUnmodifiableSet());
+
+    /** ISO 4217 lists these as current, though none is a country's first currency. */
+    private static final List<String> SECOND_CURRENCIES =
+            List.of("BOV", "CHE", "CHW", "CLF", "COU", "MXV", "SVC", "USN", "UYI", "UYW", "VED", "VES");
+
+    private static final Set<String> IN_USE = Stream.concat(
+                    SECOND_CURRENCIES.stream(),
+                    Arrays.stream(Locale.getISOCountries())
+                            .map(country -> Currency.getInstance(Locale.of("", country)))
+                            .filter(Objects::nonNull)
+                            .map(Currency::getCurrencyCode))
             .collect(Collectors.toUnmodifiableSet());
 
     private Valid() {}
@@ -27,11 +43,31 @@ public final class Valid {
     }
 
     public static String currency(String field, @Nullable String text) {
-        String code = text == null ? "" : text.toUpperCase(Locale.ROOT);
+        String code = text == null || !isAscii(text) ? "" : text.toUpperCase(Locale.ROOT);
         if (!CURRENCIES.contains(code)) {
             throw Problem.invalid(field, "must be an ISO 4217 code, such as USD");
         }
         return code;
+    }
+
+    /** For a new sale. Balances in a currency that has been withdrawn can still be read and paid out. */
+    public static String currencyInUse(String field, String text) {
+        String code = currency(field, text);
+        if (!IN_USE.contains(code)) {
+            throw Problem.invalid(
+                    field, "must be a currency that is in use, and not a withdrawn one, a metal or a test code");
+        }
+        return code;
+    }
+
+    /** Other letters may turn into ASCII ones in upper case, as a sharp s does. */
+    private static boolean isAscii(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) > Byte.MAX_VALUE) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** It may be empty. */

@@ -92,7 +92,7 @@ public final class PaymentRoutes {
             throw body.invalid("capture", "must be automatic or manual");
         }
         String shopper = body.id("shopper");
-        String currency = body.currency("currency");
+        String currency = Valid.currencyInUse("currency", body.text("currency"));
         String paymentMethod = Valid.paymentMethod("payment_method", body.text("payment_method"));
         int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
         List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LEG_FIELDS);
