@@ -1,5 +1,7 @@
 package pay.tessaly.api;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +37,34 @@ final class RequestLog {
         if (!exchange.request().target().contains("wait=")) {
             meter.took(durationMs);
         }
+        if (route != null && isAdminChange(exchange, route.route.access(), status)) {
+            describe(ACCESS.atInfo().addKeyValue("event", "admin_change"), exchange, route)
+                    .addKeyValue("subject", subject(exchange, route))
+                    .addKeyValue("status", status)
+                    .log("an admin key asked for a change");
+        }
         if (logsAll) {
             describe(ACCESS.atInfo().addKeyValue("event", "request"), exchange, route)
                     .addKeyValue("status", status)
                     .addKeyValue("duration_ms", durationMs)
                     .log("a request was answered");
         }
+    }
+
+    /** After a 504 the change may have been made. */
+    private static boolean isAdminChange(Exchange exchange, Route.Access access, int status) {
+        return (access == Route.Access.ADMIN || access == Route.Access.SETUP)
+                && !exchange.isRead()
+                && (status / 100 == 2 || status == 504);
+    }
+
+    /** What the path names, such as a node or a webhook. */
+    private static String subject(Exchange exchange, Counted route) {
+        return IntStream.range(0, route.segments.length)
+                .filter(segment -> route.segments[segment].startsWith("{"))
+                .mapToObj(exchange.target()::rawSegment)
+                .filter(Ids::isValid)
+                .collect(Collectors.joining(" "));
     }
 
     /** A 4xx about the request's content isn't logged: its detail may name a field that the client made up. */

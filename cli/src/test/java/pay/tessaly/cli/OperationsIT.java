@@ -172,6 +172,9 @@ class OperationsIT {
                         "tpay_refusals_total{cause=\"new checkouts are paused\",status=\"503\"} 1.0",
                         "tpay_intake_paused{kind=\"checkouts\"} 1.0");
         awaitLine("request_refused", "refused");
+        assertThat(logs().lines())
+                .anySatisfy(line -> assertThat(line)
+                        .contains("\"admin_change\"", "\"key\":\"admin\"", "/pause", "\"subject\":\"checkouts\""));
 
         tpay(0, Map.of(), "resume");
         onEveryNode(node -> new AdminClient(node, SECRETS.adminKey())
@@ -200,6 +203,13 @@ class OperationsIT {
     @Test
     void everyMetricThatAnAlertUsesExistsAndEveryAlertHasARunbook() throws Exception {
         admin.require("PUT", "/v1/checkouts/measured?wait=20", ORDER);
+        // A webhook's series exists only with the webhook. Nothing here opens a break, so it is sent nothing.
+        admin.require(
+                "PUT",
+                "/v1/webhooks/measured",
+                "{\"url\": \"%s/healthz\", \"types\": [\"break.opened\"]}".formatted(url(0)));
+        SmallCluster.await(
+                "the webhook is measured", () -> admin.get("/metrics").text().contains("webhook=\"measured\""));
         Path root = Path.of(System.getProperty("tpay.launcher")).getParent();
         String rules = Files.readString(root.resolve("deploy/alerts.yml"));
         String metrics = admin.get("/metrics").text();
