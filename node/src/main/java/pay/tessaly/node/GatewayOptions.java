@@ -37,7 +37,7 @@ public final class GatewayOptions {
     /** Null if none is declared. */
     public @Nullable GatewayProfile profile() {
         try {
-            return profileFile == null ? null : GatewayProfile.parse(Files.readString(profileFile));
+            return profileFile == null ? null : GatewayProfile.parse(Files.readAllBytes(profileFile));
         } catch (IOException unreadable) {
             throw new IllegalArgumentException("--gateway-profile " + profileFile + " can't be read", unreadable);
         } catch (IllegalArgumentException wrong) {

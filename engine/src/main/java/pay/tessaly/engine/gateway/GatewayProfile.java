@@ -38,12 +38,12 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
      *
      * @throws IllegalArgumentException saying what is wrong
      */
-    public static GatewayProfile parse(String json) {
+    public static GatewayProfile parse(byte[] json) {
         JsonNode fields;
         try {
             fields = Json.MAPPER.readTree(json);
         } catch (JacksonException malformed) {
-            throw new IllegalArgumentException("it is not valid JSON", malformed);
+            throw new IllegalArgumentException("it is not valid JSON: " + malformed.getOriginalMessage(), malformed);
         }
         if (!Set.copyOf(fields.propertyNames()).equals(FIELDS)) {
             throw new IllegalArgumentException("it must have exactly the fields " + new TreeSet<>(FIELDS));

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
         String latest = reactor.view().placement().settings().get(SETTING);
         if (latest != null && !latest.equals(shared)) {
             shared = latest;
-            GatewayProfile clusters = GatewayProfile.parse(latest);
+            GatewayProfile clusters = GatewayProfile.parse(latest.getBytes(UTF_8));
             inForce = own == null ? clusters : own.and(clusters);
         }
         return inForce;
