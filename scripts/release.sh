@@ -20,6 +20,8 @@ cp "$TPAY_LIB"/*.jar "$stage/$name/lib"
 cp "$root/scripts/jdk.sh" "$stage/$name/scripts"
 shopt -s nullglob
 cp -r "$root"/{tpay,workloads,deploy,docs,journal} "$root"/*.md "$stage/$name"
+# The archive has no source to test.
+sed -i '/^\.\/test /d' "$stage/$name/README.md"
 # The jars are compressed already.
 tar -C "$stage" --sort=name --owner=0 --group=0 --mode=go=rX -I 'gzip -1' -cf "$out/$name.tar.gz" "$name"
 echo "$out/$name.tar.gz"

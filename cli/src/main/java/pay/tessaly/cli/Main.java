@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.http.Trust;
@@ -27,7 +28,8 @@ public final class Main {
 
     private Main() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] given) {
+        String[] arguments = withHelpAsFlag(given);
         requireReadable(arguments);
         trustAuthority();
         CommandLine tpay = new CommandLine(new Main());
@@ -38,6 +40,14 @@ public final class Main {
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
                 .execute(arguments));
+    }
+
+    /** {@code tpay help checkout get} means {@code tpay checkout get --help}. */
+    private static String[] withHelpAsFlag(String[] arguments) {
+        return arguments.length > 0 && arguments[0].equals("help")
+                ? Stream.concat(Arrays.stream(arguments).skip(1), Stream.of("--help"))
+                        .toArray(String[]::new)
+                : arguments;
     }
 
     /** The JVM puts this character in place of bytes that the locale can't decode, and the text is then lost. */

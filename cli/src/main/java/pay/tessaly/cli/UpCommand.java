@@ -16,6 +16,7 @@ import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
+import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.UpState;
 import pay.tessaly.cli.sandbox.Sandbox;
 import pay.tessaly.cli.sandbox.SandboxServer;
@@ -39,10 +40,23 @@ final class UpCommand implements Callable<Integer> {
             description = "For a new folder: 5 runs five nodes, which survive the loss of any two. Default: 3.")
     private @Nullable Integer replicas;
 
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description =
+                    "For a new folder: the gateway's port. The nodes serve from 101 above it. Default: 7000, or the next that is free.")
+    private @Nullable Integer port;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        UpState state = UpState.loadOrCreate(
-                folder, Founding.Shape.fullyReplicated(replicas).nodes());
+        int nodes = Founding.Shape.fullyReplicated(replicas).nodes();
+        UpState state = port == null || UpState.find(folder).isPresent()
+                ? UpState.loadOrCreate(folder, nodes)
+                : UpState.create(folder, Ports.from(port, nodes));
+        if (port != null && port != state.ports().first()) {
+            throw new CommandFailure("the cluster in %s keeps its ports, from %d. Give another folder with --data"
+                    .formatted(folder, state.ports().first()));
+        }
         if (replicas != null && replicas != state.ports().nodes()) {
             throw new CommandFailure("the cluster in %s has %d replicas for good. Give another folder with --data"
                     .formatted(folder, state.ports().nodes()));

@@ -23,6 +23,10 @@ class ReleaseIT {
                 unpacked.resolve("tpay").toString(), folder, Map.of("TPAY_LIB", ""), "demo", "--keep=cluster")) {
             assertThat(demo.expectExit(0)).contains("is killed", "The audit is clean");
         }
+        assertThat(unpacked.resolve("README.md"))
+                .content()
+                .contains("\n./tpay up")
+                .doesNotContain("\n./test");
         assertThat(unpacked.resolve("target")).as("nothing was built").doesNotExist();
     }
 

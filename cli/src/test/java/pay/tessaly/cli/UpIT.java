@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Proc;
 import pay.tessaly.cli.local.Secrets;
 
@@ -68,8 +69,9 @@ class UpIT {
 
     @Test
     void childrenDieWithAKilledParent() throws Exception {
-        try (Tpay up = Tpay.start(folder, "up")) {
-            up.await("(is serving)");
+        int port = Ports.random(3).first();
+        try (Tpay up = Tpay.start(folder, "up", "--port=" + port)) {
+            assertThat(up.await("Nodes: +(\\S+)\\s")).endsWith(":" + (port + 101));
             List<ProcessHandle> children = up.process().children().toList();
             assertThat(children).hasSize(4);
 
@@ -82,6 +84,12 @@ class UpIT {
             }
             assertThat(children).noneMatch(UpIT::hasMemory);
         }
+    }
+
+    @Test
+    void helpIsACommandToo() throws Exception {
+        assertThat(Tpay.start(folder, "help").expectExit(0)).contains("Try it");
+        assertThat(Tpay.start(folder, "help", "up").expectExit(0)).contains("--port");
     }
 
     private static boolean hasMemory(ProcessHandle process) {

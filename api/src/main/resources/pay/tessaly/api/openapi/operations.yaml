@@ -341,7 +341,7 @@ schemas:
     required: [secret]
     properties:
       secret: {type: string, description: whsec_ and then its bytes in base64.}
-      overlap_s: {type: integer, minimum: 0, maximum: 2592000, default: 86400, description: How long the old one works.}
+      overlap_s: {type: integer, minimum: 0, maximum: 2592000, description: How long the old one works. The default is a day.}
   Rotated:
     type: object
     required: [previous_valid_until]

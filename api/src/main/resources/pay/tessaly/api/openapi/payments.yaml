@@ -73,7 +73,7 @@ schemas:
       currency: {$ref: Currency}
       payment_method: {type: string, minLength: 1, maxLength: 255, description: "The gateway's token, never a card number."}
       legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: OrderLeg}}
-      timeout_s: {type: integer, minimum: 1, default: 900, description: It is undone if not captured by then.}
+      timeout_s: {type: integer, minimum: 1, description: It is undone if not captured by then. The default is 900.}
       three_d_secure: {$ref: ThreeDSecure}
       capture: {$ref: Capture}
       metadata: {$ref: Metadata}
@@ -87,8 +87,7 @@ schemas:
         type: integer
         minimum: 1
         maximum: 3600
-        default: 600
-        description: How long the shopper has. The order's own `timeout_s` starts again when they pass.
+        description: How long the shopper has, by default 600. The order's own `timeout_s` starts again when they pass.
   ShopperAction:
     type: object
     description: What the shopper must do, while the status is `requires_action`.

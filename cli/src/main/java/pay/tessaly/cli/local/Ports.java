@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 /** A cluster's block of loopback ports. From 7000: the gateway on 7000, clients on 7101..., peers on 7201... */
 public record Ports(int first, int nodes) {
     static final String HOST = "127.0.0.1";
+    private static final int MAX_PORT = 65_535;
     private static final int MAX_ATTEMPTS = 200;
     private static final int USUAL_FIRST = 7000;
     // Below the kernel's range for outgoing connections, which could take a killed node's port before it restarts.
@@ -20,6 +21,16 @@ public record Ports(int first, int nodes) {
     /** The block from 7000, or the nearest free one after it. */
     public static Ports usual(int nodes) {
         return firstFree(IntStream.iterate(USUAL_FIRST, first -> first + 10), nodes);
+    }
+
+    /** Exactly the block that starts here. */
+    public static Ports from(int first, int nodes) {
+        Ports ports = new Ports(first, nodes);
+        if (first < 1 || first > MAX_PORT || ports.relay(nodes - 1) > MAX_PORT || !ports.areFree()) {
+            throw new CommandFailure("some of the ports from %d to %d are in use or don't exist"
+                    .formatted(first, ports.relay(nodes - 1)));
+        }
+        return ports;
     }
 
     public static Ports random(int nodes) {

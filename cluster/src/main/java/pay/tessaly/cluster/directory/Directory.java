@@ -89,7 +89,7 @@ public final class Directory implements StateMachine {
             if (node.mayHost(kind)
                     && members.stream().filter(member -> member.mayHost(kind)).count() < replicas) {
                 return "fewer than " + Shard.inWords(replicas) + " nodes would be left for the " + kind
-                        + " shards; add a node first";
+                        + " shards, and `tpay init` fixed that number of replicas for good; add a node first";
             }
         }
         adopt(now.next(true, members, now.shards()));
