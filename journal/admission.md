@@ -51,7 +51,7 @@ cluster do almost nothing, and it stayed so for half a minute after the spike ha
 | **The node that is asked refuses too** (`Door`) | 20,000 | 23,000 to 65,000; 39,400 completed | 0.74 s | p99 31 ms after 11 s |
 
 Our first guess at the cause was the heap, since MicroRaft keeps entries by count and overload makes them large. That was
-a real fault ([speed](speed.md)), but the second row shows that it wasn't this one. A refusal at the leader comes after
+a real fault ([stalls](stalls.md)), but the second row shows that it wasn't this one. A refusal at the leader comes after
 parsing, routing and an index look-up, and waits in the same queues as the work. Once those queues passed a second,
 routers sent each call again, and clients timed out and sent theirs again.
 
@@ -73,7 +73,7 @@ The price is that the door can't tell a repeat from a new checkout. The contract
 request.
 
 **Room from delay lost some of that.** At 25,000 on 18 cores, the spike's submit p99 is now [over its limit in two runs of
-three](../docs/performance.md#overload-faults-and-a-quiet-day), though the run at 500 passes. The model had only been offered 2.25 times its capacity, where that spike
+three](figures-0.2.2.md#overload-faults-and-a-quiet-day), though the run at 500 passes. The model had only been offered 2.25 times its capacity, where that spike
 offers about 1.2. With a load just over capacity and a pause of 60 ms about once a second, it shows the same:
 
 | Offered, of capacity | Save p99 over two minutes, before, ms | After |
@@ -91,7 +91,7 @@ A run on three cores showed nothing, since the machine was too crowded for the l
 ## A stall is not overload
 
 With those rules, a stall of 200 ms at peak turned checkouts away, to come back a second later, where they would have waited. Once
-1% were, the p99 went from about 300 ms to 2,500 ([speed](speed.md#10-fewer-objects-for-each-open-call-and-a-warm-node-sooner-e1e07db-to-b0450a5)).
+1% were, the p99 went from about 300 ms to 2,500 ([open calls](open-calls.md)).
 A full queue can't tell the two apart, but time can: a stall ends. So a lane saves up 5% of what it lets in, up to 600 ms of its traffic,
 and may overfill the queues by that much. Lasting overload spends it at once. The leader's own limit went from 150 to 500 ms, since
 the door now acts first.
@@ -105,7 +105,7 @@ In `sale-node-down.json` that was about 4,000 refusals with every node up and th
 ## A rise is not overload
 
 The rule against surges began at one save of over 100 ms, and looked only at its own lane. When three of six nodes were removed, the other three's clients doubled,
-and in one second they refused a third of the checkouts while submit p99 was 48 ms ([scaling](scaling.md#version-022)). The cluster's load hadn't changed. A restarted node had met the same
+and in one second they refused a third of the checkouts while submit p99 was 48 ms ([reshaping](reshaping.md#three-reasons-for-refusals-022)). The cluster's load hadn't changed. A restarted node had met the same
 fault, and been given ten seconds' exemption, which one stray checkout could use up.
 
 The right signal is the whole cluster's intake, which no lane knows; the leaders would have to send it. We chose to wait for evidence of overload instead: the rule now

@@ -54,7 +54,7 @@ The last two rows also have thread-local JSON buffers (f98d6d4); the shared pool
 chose G1, since the record is in primitive arrays, which a young collection never scans.
 
 That held only for `peer.json`. Under the sale, G1 paused the generator for 20 to 37 ms each second, which
-[counted against the nodes](speed.md). So it runs on ZGC after all, with a collection every second to keep it on the same pages.
+[counted against the nodes](stalls.md). So it runs on ZGC after all, with a collection every second to keep it on the same pages.
 
 Under G1, against the stand-in, `peer.json` at 100,000 took 1.9 cores. `sale.json` at 50,000, with status reads and duplicates only, took 2.5, and 10 s to audit 4.1 million entries.
 

@@ -11,6 +11,6 @@ other cores:
 | 8,000 | misses only the added p99 | 27 / 121 ms | 7.9 |
 
 So its highest passing base is 6,000, to the nearest 2,000. A quiet machine might give it one step more. It is limited by
-its tail, not its cores: see [speed.md](speed.md).
+its tail, not its cores: see [Stalls](stalls.md).
 
 It has an election bug that can leave a shard without a leader ([consensus.md](consensus.md)), so a run of it may hang.

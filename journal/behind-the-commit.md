@@ -49,7 +49,7 @@ followers may have kept that code warm for it. Those causes weren't timed apart.
 
 ## What each change gained
 
-The cost is mostly cache misses, not instructions. A follower applied a checkout in 14 us, where [a loop on one thread](speed.md#9-commands-against-results-and-the-journal-in-rocksdb-5d4f727-removed-in-1ec130c)
+The cost is mostly cache misses, not instructions. A follower applied a checkout in 14 us, where [a loop on one thread](commands-in-the-log.md)
 takes 6.5. So most of these changes put like work together.
 
 | Change | Part, before and after | Saves, us |

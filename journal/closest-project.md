@@ -26,4 +26,4 @@ a log entry, entries share an fsync, letters share a packet, and outbox entries 
 refunds. So here `Outcome` has no value for a timeout at all, and a call can't be made without a committed key.
 
 **Wrong guess.** We expected that, with commits batched, the HTTP calls would be most of what was left. They are about a
-quarter. Cache misses and the collector came first: see [speed.md](speed.md).
+quarter. Cache misses and the collector came first: see [the collector](collector.md) and [thread hops](thread-hops.md).

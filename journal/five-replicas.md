@@ -56,7 +56,7 @@ without a dead seat 0, 1 or 2. That takes groups of any three seats, in every me
 
 ## The price
 
-Five nodes, `sale.json` cut to 60 s, three and five replicas in turn. The machine's load average was 55 to 130 on 32 cores. Every audit was clean.
+`./tpay bench FILE --base RATE --nodes 5 --replicas N`, with `sale.json` cut to 60 s, and three and five replicas in turn. The first row had `--server-cpus 22-31`, and medians of 18, 20 and 17 ms against 25, 25 and 30. The machine's load average was 55 to 130 on 32 cores. Every audit was clean.
 
 | Offered, and the servers' CPUs | Three: us a checkout | Five | Added at the median, three / five |
 | --- | --- | --- | --- |

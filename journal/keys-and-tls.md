@@ -23,8 +23,8 @@ Netty's BoringSSL build does all three kinds of connection. The JDK's engine was
 cluster's secret inside TLS, so a certificate that the same authority made for something else doesn't make a member.
 Trust for outgoing calls is one variable for the whole process, which covers the gateway, webhooks and every command.
 
-At the sale's peak it costs less than we expected, a few percent of CPU: [Performance](../docs/performance.md#what-the-other-features-cost)
-has the run. Writes are batched already, so each record is large. An earlier try at base 2,000, on a busy machine, gave 1,240
+At the sale's peak it costs less than we expected, a few percent of CPU: [the figures of 0.2.2](figures-0.2.2.md#the-same-runs-on-three-commits)
+have the run. Writes are batched already, so each record is large. An earlier try at base 2,000, on a busy machine, gave 1,240
 and 1,202 us a checkout with and without, which said little.
 
 ## Trace ids

@@ -40,7 +40,7 @@ A leader wakes 64 entries at a time, and stops while 1,000 are waiting for their
 capture that arrives in between expires its hold first.
 
 **Checks.** The simulation's `holds` and `old-holds` suites switch the nodes off for a week, and let the holds end under faults.
-[The docs](../docs/holds.md#measured) have the runs on real processes.
+The runs on real processes follow.
 
 **What missed.** The aim was a sale within 10% of its usual CPU beside the holds, and the one paired run gave 12%, nearly all of it on the
 lanes. No code on a checkout's path depends on the number of holds but the look-up of its id, so we suspect [the larger index](index-memory.md),
@@ -70,6 +70,21 @@ so 20 million has not been run. Its last steps were then run one by one, and onl
 | `sale.json` at 4,000 beside them, and at the same time on an empty cluster that shared its cores | 1.22 cores a node against 1.09, or 12% more |
 | `HOLDS=1000000 FILL_RATE=15000 CORES=3 RAMP_S=10 WARM_S=10 HOLD_S=45 WINDOW_S=10 scripts/drill.sh expiry 2000` | 1.03 million holds that ended together were voided in under 3 minutes. 99.3% of the sale was accepted in the worst ten seconds, with a clean audit |
 
-The later run on separate machines (673b1aa; [the manual](../docs/holds.md#measured) has it) reached 20.8 million, and the sale cost 4% more CPU, not 12%.
+The later run on separate machines (673b1aa; see below) reached 20.8 million, and the sale cost 4% more CPU, not 12%.
 Both are single runs, and at 10,000 a second much of the CPU is small batches, which hides some of the look-ups' cost. Resident memory rose by 335 MiB there,
 against 239 here. The heap is fixed in size, so that is native memory; we didn't break it down.
+
+## On separate machines
+
+Three default nodes on separate virtual machines of 8 cores, one run. `./tpay load` placed 20.8 million holds at 17,500 a second,
+in six parts with a clean audit each, and played `sale.json` at 10,000 before and after. `HOLDS=20000000 scripts/drill.sh holds 6000` takes the same steps on one machine.
+
+| | No holds | 20.8 million holds |
+| --- | --- | --- |
+| The sale's CPU, cores on all three nodes | 8.85 | 9.18, or 4% more |
+| The sale's added time, p50 / p99 in ms | 69 / 115 | 82 / 150 |
+| Resident memory of the largest node, MiB | 2,837 | 3,172 |
+| On each node's disk, MiB | | 5,670 |
+
+A node that was then killed under the sale held writes up for 1.5 s, and 181 were refused and sent again. All were accepted, the audit was clean, and the
+node was ready 11 s after its start.

@@ -5,7 +5,7 @@ are in ms, and each figure is one run, on a 32-vCPU virtual machine with Linux 7
 
 ## What the slowest checkouts waited for
 
-**Wrong guess:** [five syncs in a row](speed.md#7-the-tail-found-by-watching-for-stalls). Throwaway timers showed a sync
+**Wrong guess:** [five syncs in a row](stalls.md). Throwaway timers showed a sync
 at 0.5 / 1.5 (p50 / p99). Of the slowest 120 checkouts, 114 met a lane's task that took over 3 ms, and 4 a slow sync.
 
 `perf` showed those tasks to be off the CPU. Each node has one core. The lane wakes the log's thread, which takes the core
@@ -44,7 +44,7 @@ Compiling early costs a loaded node something. Added p99 of `sale.json` on the s
 Beside those runs the quiet day gave 13.9 with early, 13.9 without, and 13.0 with a scaling of 0.3. We kept 0.3, on that weak
 evidence. Under load it costs nothing that six pairs of clusters, side by side at 6,000, could show: 180, 79, 112, 101, 96 and 138 ms with it,
 and 157, 77, 88, 122, 86 and 149 without. Scaling, slice and nice apply only to nodes of one or two cores.
-Those pairs missed a cost: [a slower warm-up under load](scaling.md#version-022). So the compiler's priority is now lowered only after 30 s.
+Those pairs missed a cost: [a slower warm-up under load](warm-up.md#the-compilers-priority-022). So the compiler's priority is now lowered only after 30 s.
 
 ## Result
 

@@ -1,0 +1,56 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, the choice, and what failed. An entry tells of the
+code of its day. [The manual](../README.md#documents) describes the present, and [Architecture](../docs/architecture.md) is the place to start.
+
+## Money
+
+| Subject | Entries |
+| --- | --- |
+| A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md) |
+| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [its capacity](gateway-capacity.md), [its identity](gateway-identity.md), [adapters](adapters.md) |
+| The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md) |
+| Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
+
+## The cluster
+
+| Subject | Entries |
+| --- | --- |
+| Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md) |
+| Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md) |
+| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md) |
+| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md) |
+| Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md) |
+| Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md) |
+
+## Speed
+
+| Subject | Entries |
+| --- | --- |
+| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [the figures of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
+| The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
+| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md) |
+| The JVM | [Warm-up](warm-up.md), [inlining](inlining.md), [touching the heap](heap-touch.md) |
+| Storage and HTTP | [Commands in the log](commands-in-the-log.md), [the journal's file](journal-file.md), [the indexes' memory](index-memory.md), [HTTP](http.md), [other calls](other-calls.md) |
+
+## Testing and reviews
+
+| Subject | Entries |
+| --- | --- |
+| Tests | [The simulation](simulation.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the independent check](independent-check.md), [drills](failure-drills.md), [one machine's limit](whole-machine.md) |
+| Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md) |
+
+## Reading older entries
+
+Entries from before 0.3 use [older names](names-and-modules.md#older-entries-use-the-old-names), such as *lane* for a reactor. They
+were measured on one virtual machine of 32 vCPUs, whose host had other tenants, or in simulation. That says nothing of real networks or power cuts.
+Each line is one run, so small differences mean nothing.
+
+| Term | Meaning |
+| --- | --- |
+| Speed run | `./tpay bench` with `--server-cpus 0-11`, on a workload cut to 45-60 s |
+| Drill | `scripts/drill.sh` |
+| *Busy*, or *shared* | Other work ran on the machine; for *shared*, it kept the same CPUs full. Otherwise nothing else ran |
+| + after a commit | The drill ran beside another, on other CPUs but the same disk |
+| Stolen | How long the vCPUs waited for the host during a run. It moved the tail more than most changes did |
+| Refusals | Per 100 offered in the worst five seconds, retries included |
