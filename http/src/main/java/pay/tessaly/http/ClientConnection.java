@@ -12,6 +12,11 @@ interface ClientConnection {
     /** Whether the server has yet to say anything in this version of HTTP, though it had the chance. */
     boolean isOpening();
 
+    /** Whether this side closed it because the server said nothing. */
+    default boolean timedOut() {
+        return false;
+    }
+
     boolean hasRoom();
 
     /** Writes the request. It never calls back before it returns. */

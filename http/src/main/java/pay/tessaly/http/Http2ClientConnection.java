@@ -28,6 +28,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     private boolean heardSinceSweep;
     private boolean usedSinceSweep;
     private boolean pinged;
+    private boolean dead;
     private long quietSinceNs = System.nanoTime();
     private long usedAtNs = quietSinceNs;
     /** No call is due before this, so most sweeps skip the streams. */
@@ -48,6 +49,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     @Override
     public boolean isOpening() {
         return opening;
+    }
+
+    @Override
+    public boolean timedOut() {
+        return dead;
     }
 
     @Override
@@ -192,7 +198,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
             pinged = false;
             quietSinceNs = nowNs;
         }
-        boolean dead = pinged && nowNs - quietSinceNs > PING_TIMEOUT_NS;
+        dead = pinged && nowNs - quietSinceNs > PING_TIMEOUT_NS;
         if (dead || (streams.isEmpty() && (draining || nowNs - usedAtNs > IDLE_NS))) {
             channel.close();
         } else if (!pinged && nowNs - quietSinceNs > PING_AFTER_NS && (opening || usedAtNs >= quietSinceNs)) {

@@ -62,6 +62,9 @@ public final class HttpClient implements AutoCloseable {
 
         private void onRoom() {
             unreachable = false;
+            if (http2) {
+                version.heardHttp2();
+            }
             roomy.add(this);
             writeWaiting();
         }
@@ -202,7 +205,7 @@ public final class HttpClient implements AutoCloseable {
         roomy.remove(pooled);
         pooled.connection.failAll();
         if (pooled.connection.isOpening() && !closed) {
-            if (version.refused(pooled.http2)) {
+            if (pooled.connection.timedOut() ? version.silentInHttp2() : version.refused(pooled.http2)) {
                 grow(System.nanoTime());
             } else if (pooled.http2) {
                 onUnreachable("it didn't answer in HTTP/2");

@@ -13,7 +13,13 @@ import java.util.concurrent.TimeUnit;
 final class VersionChoice {
     private static final long RETRY_HTTP_2_NS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Silences in a row that count as a refusal: before HTTP/2 has ever worked, and after. Each takes about 5 s. */
+    private static final int SILENCES_AT_FIRST = 3;
+
+    private static final int SILENCES_LATER = 12;
+
     private final Protocol wanted;
+    private int silencesLeft = SILENCES_AT_FIRST;
     private long http1UntilNs = System.nanoTime();
 
     VersionChoice(Protocol wanted) {
@@ -38,6 +44,19 @@ final class VersionChoice {
     boolean refused(boolean wasHttp2) {
         prefer(!wasHttp2);
         return wanted == Protocol.NEGOTIATED && wasHttp2;
+    }
+
+    /**
+     * The same for a connection that got no answer at all. That is most likely a busy server, which would now get a
+     * connection for every call and fall further behind.
+     */
+    boolean silentInHttp2() {
+        silencesLeft = Math.max(0, silencesLeft - 1);
+        return silencesLeft == 0 && refused(true);
+    }
+
+    void heardHttp2() {
+        silencesLeft = SILENCES_LATER;
     }
 
     private void prefer(boolean http2) {

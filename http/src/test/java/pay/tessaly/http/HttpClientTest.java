@@ -200,6 +200,23 @@ class HttpClientTest {
         }
     }
 
+    @Test
+    void staysWithHttp2WhenAServerIsOnlySlow() throws Exception {
+        try (var busy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            URI base = URI.create("http://127.0.0.1:" + busy.getLocalPort());
+            var client = new HttpClient(fixture.clientLoop, base, null, Protocol.NEGOTIATED);
+            sendMany(client, 1, "/", 20_000);
+            try (Socket ignored = busy.accept()) {
+                assertThat(catchThrowable(ignored.getInputStream()::readAllBytes))
+                        .hasMessage("Connection reset");
+            }
+            sendMany(client, 1, "/", 20_000);
+            try (Socket next = busy.accept()) {
+                assertThat(next.getInputStream().readNBytes(3)).asString().isEqualTo("PRI");
+            }
+        }
+    }
+
     private List<CompletableFuture<Response>> sendMany(HttpClient client, int count, String target, long timeoutMs) {
         return IntStream.range(0, count)
                 .mapToObj(_ -> fixture.send(client, Request.get(target, Headers.NONE), timeoutMs))
