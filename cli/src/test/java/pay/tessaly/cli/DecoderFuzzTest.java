@@ -20,6 +20,8 @@ import pay.tessaly.base.MalformedException;
 /** Finds every static {@code read(Decoder)} in the product, so that a new decoder is fuzzed without being listed. */
 class DecoderFuzzTest {
     private static final int INPUTS = 5000;
+    /** A reader may refuse one form of key before it reads a byte. */
+    private static final List<String> KEYS = List.of("owner/id", "owner/id#seller#end");
 
     static Stream<Method> decoders() {
         List<Method> found = new ClassFileImporter()
@@ -41,15 +43,15 @@ class DecoderFuzzTest {
         decoder.setAccessible(true);
         for (int seed = 0; seed < INPUTS; seed++) {
             byte[] input = input(new SplittableRandom(seed));
-            try {
-                Decoder in = new Decoder(input);
-                var _ = decoder.getParameterCount() == 1
-                        ? decoder.invoke(null, in)
-                        : decoder.invoke(null, "owner/id", in);
-            } catch (InvocationTargetException thrown) {
-                if (!(thrown.getCause() instanceof MalformedException)) {
-                    throw new AssertionError(
-                            "seed " + seed + ", input " + HexFormat.of().formatHex(input), thrown.getCause());
+            for (String key : decoder.getParameterCount() == 1 ? KEYS.subList(0, 1) : KEYS) {
+                try {
+                    Decoder in = new Decoder(input);
+                    var _ = decoder.getParameterCount() == 1 ? decoder.invoke(null, in) : decoder.invoke(null, key, in);
+                } catch (InvocationTargetException thrown) {
+                    if (!(thrown.getCause() instanceof MalformedException)) {
+                        throw new AssertionError(
+                                "seed " + seed + ", input " + HexFormat.of().formatHex(input), thrown.getCause());
+                    }
                 }
             }
         }

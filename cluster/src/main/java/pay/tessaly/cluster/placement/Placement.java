@@ -18,6 +18,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.MalformedException;
 
 /** The cluster's members and shards at one version. Immutable. */
 public final class Placement implements Encodable {
@@ -188,7 +189,18 @@ public final class Placement implements Encodable {
 
     public static Placement read(Decoder in) {
         return new Placement(
-                in.number(), in.number(), in.flag(), in.list(Member::read), in.list(Shard::read), readSettings(in));
+                in.number(), in.number(), in.flag(), in.list(Member::read), readShards(in), readSettings(in));
+    }
+
+    private static List<Shard> readShards(Decoder in) {
+        List<Shard> shards = in.list(Shard::read);
+        for (int id = 0; id < shards.size(); id++) {
+            if (shards.get(id).id() != id) {
+                throw new MalformedException(
+                        "expected shard " + id + ", found " + shards.get(id).id());
+            }
+        }
+        return shards;
     }
 
     static Map<String, String> readSettings(Decoder in) {

@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.MalformedException;
 
 /**
  * A placement's splits, as its settings hold them. Children follow the founding shards in the order of their ids, and
@@ -37,16 +39,27 @@ public final class Splits {
                 slices[shard.id()] = HashSlice.WHOLE;
                 roots.computeIfAbsent(shard.kind(), _ -> new ArrayList<>()).add(shard);
             } else {
-                add(shard.id(), value.split(" ", -1));
+                add(parse(shard.id(), value));
             }
             working += isNew(shard.id()) ? 0 : 1;
         }
         workingCount = working;
     }
 
-    private void add(int child, String[] value) {
-        int parent = Integer.parseInt(value[0]);
-        Split split = new Split(child, parent, slices[parent].given(), Split.Stage.valueOf(value[1]));
+    /** A setting's value is the parent's id, which is below the child's, and the stage. */
+    private Split parse(int child, String value) {
+        String[] words = value.split(" ", -1);
+        try {
+            int parent = Objects.checkIndex(Integer.parseInt(words[0]), child);
+            return new Split(child, parent, slices[parent].given(), Split.Stage.valueOf(words[1]));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            throw new MalformedException("expected the parent and stage of shard " + child + ", found " + value);
+        }
+    }
+
+    private void add(Split split) {
+        int child = split.child();
+        int parent = split.parent();
         byChild.put(child, split);
         slices[child] = split.slice();
         slices[parent] = slices[parent].kept();

@@ -114,6 +114,9 @@ final class LogState implements Encodable {
     }
 
     void setFurtherEpochs(List<Integer> further) {
+        if (Shard.MIN_REPLICAS + further.size() > epochs.length) {
+            throw new MalformedException("a group of " + (Shard.MIN_REPLICAS + further.size()) + " replicas");
+        }
         for (int each = 0; each < further.size(); each++) {
             epochs[Shard.MIN_REPLICAS + each] = further.get(each);
         }

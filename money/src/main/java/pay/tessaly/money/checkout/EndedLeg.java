@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 
 /**
  * The record of a leg that ended alone, with its checkout as it was then. It is the leg's event, and reconciliation
@@ -32,7 +33,15 @@ public record EndedLeg(Checkout checkout, int leg) implements Encodable {
     }
 
     public static EndedLeg read(String key, Decoder in) {
+        int idEnd = key.indexOf(SEPARATOR);
+        if (idEnd < 0) {
+            throw new MalformedException("expected the key of an ended leg, found " + key);
+        }
         int leg = in.count();
-        return new EndedLeg(Checkout.read(key.substring(0, key.indexOf(SEPARATOR)), in), leg);
+        Checkout checkout = Checkout.read(key.substring(0, idEnd), in);
+        if (checkout.perLeg() == null || leg >= checkout.order().legs().size()) {
+            throw new MalformedException("the checkout of " + key + " has no leg " + leg + " that can end alone");
+        }
+        return new EndedLeg(checkout, leg);
     }
 }
