@@ -2,8 +2,10 @@ package pay.tessaly.simulation;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -42,7 +44,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean trace;
 
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
-    private final Map<Long, Suite.Result> failures = new ConcurrentSkipListMap<>();
+    private final NavigableSet<Long> failures = new ConcurrentSkipListSet<>();
     private final AtomicLong finished = new AtomicLong();
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong fingerprint = new AtomicLong();
@@ -77,7 +79,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs),
                 ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / Math.max(1, ran),
                 fingerprint.get());
-        failures.keySet().stream().findFirst().ifPresent(seed -> System.out.println("First failing seed: " + seed));
+        failures.stream().findFirst().ifPresent(seed -> System.out.println("First failing seed: " + seed));
         return failures.isEmpty() && ran == seeds ? 0 : 1;
     }
 
@@ -87,19 +89,31 @@ public final class SimulateCommand implements Callable<Integer> {
             if (number >= seeds) {
                 return;
             }
-            Suite.Result result = suite.run(firstSeed + number, trace ? System.out::println : null);
+            long seed = firstSeed + number;
+            try {
+                play(suite, seed);
+            } catch (RuntimeException | Error crash) {
+                // Such as a missing class or a full heap. The seed has shown nothing, so it must not pass.
+                failures.add(seed);
+                System.out.println("Seed " + seed + " could not be run:");
+                crash.printStackTrace(System.out);
+            }
             long done = finished.incrementAndGet();
             if (done % PROGRESS_EVERY_SEEDS == 0) {
                 System.out.printf("%,d seeds run, %d failed%n", done, failures.size());
             }
-            result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
-            fingerprint.addAndGet(result.fingerprint());
-            if (result.violation() != null) {
-                failures.put(result.seed(), result);
-                System.out.println(result.describeFailure());
-                if (trace && result.violation().getCause() != null) {
-                    result.violation().getCause().printStackTrace(System.out);
-                }
+        }
+    }
+
+    private void play(Suite suite, long seed) {
+        Suite.Result result = suite.run(seed, trace ? System.out::println : null);
+        result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
+        fingerprint.addAndGet(result.fingerprint());
+        if (result.violation() != null) {
+            failures.add(seed);
+            System.out.println(result.describeFailure());
+            if (trace && result.violation().getCause() != null) {
+                result.violation().getCause().printStackTrace(System.out);
             }
         }
     }
