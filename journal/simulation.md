@@ -63,6 +63,8 @@ rarely reads a fresh write in that gap. `stale-leader` holds the gap open: it cu
 timers, saves a checkout through the successor, checks that the old leader still thinks that it leads, and reads there.
 The real code passed 200 seeds, each time answering 200 once the cut had healed.
 
+The longest run was seeds 1 to 100,000 of `faults`, on 0.2, with no failure. A seed took 40 to 80 ms of CPU on a 32-core virtual machine.
+
 ## Wrong guesses
 
 - We expected safety bugs in the sagas. Five of the six bugs that seeds found were hangs or delays.

@@ -1,0 +1,12 @@
+# Cutting the power of real nodes
+
+Killing a process doesn't drop its unsynced writes, so it can't show a missing fsync. [`scripts/power-cut.sh`](../docs/testing.md#power-cuts) shuts
+each node's file system down instead. Builds that skip syncs show that its audit would notice. These runs are of 0.2.2, with 4 cores each:
+
+| Build | Cuts of one node, and of all | Result |
+| --- | --- | --- |
+| As it is | 5 and 5 | Every promise kept, with 86,745 checkouts accepted |
+| `--sync-only 1`: one log write in a hundred is synced | 4 and 4 | Fails: acknowledged checkouts read as 404 |
+| `--sync-only 0`: none is | 1 and 1 | Fails: the nodes don't serve again after the cut of all three |
+
+At this rate RocksDB writes no table, so each start rebuilds the indexes.
