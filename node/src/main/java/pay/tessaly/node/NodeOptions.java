@@ -115,8 +115,7 @@ final class NodeOptions {
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
 
-    final int loops = Integer.getInteger(
-            "loops", Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors()));
+    final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
 
     ServerConfig config() {
         require(Ids.isValid(name), "--name must be 1 to 64 characters of A-Za-z0-9_.-");
