@@ -11,7 +11,7 @@ A rehearsal on 201 machines came first. [Scaling](../docs/scaling.md#1000-machin
 
 ## What failed: the first 100 seconds
 
-776 of 5.9 million checkouts took over 60 s, and the slowest 91. Those that the report names were all submitted in the first 31 s. No other promise broke.
+776 of 5.9 million checkouts took over 60 s, and the slowest 91. Those that the report names were all submitted in the first 44 s. No other promise broke.
 
 | Seconds | What the logs show |
 | --- | --- |
