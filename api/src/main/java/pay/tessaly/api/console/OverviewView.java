@@ -23,6 +23,12 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
     private static final double DEGRADED_FROM = 0.02;
     private static final double DOWN_FROM = 0.9;
 
+    /** One failure in the shortest window is 2 a second. With no more than that, a share of the calls says nothing. */
+    private static final double STRAY_FAILURES_PER_S = 2;
+
+    private static final int STRAY_UNKNOWN_OUTCOMES = 2;
+    private static final long STRAY_UNKNOWN_FOR_MS = 10_000;
+
     void write(JsonGenerator json) {
         json.writeStringProperty("at", Json.time(wallMs)).writeStringProperty("books", Json.name(books));
         json.writePOJOProperty(
@@ -100,8 +106,13 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
     }
 
     private String health(double calls, double failed) {
+        if (failed <= STRAY_FAILURES_PER_S
+                && readings.total(Metric.UNKNOWN_OUTCOMES) <= STRAY_UNKNOWN_OUTCOMES
+                && readings.total(Metric.UNKNOWN_OUTCOME_AGE) <= STRAY_UNKNOWN_FOR_MS) {
+            return calls == 0 && readings.total(Metric.OPEN_GATEWAY_CALLS) == 0 ? "idle" : "healthy";
+        }
         if (calls == 0) {
-            return readings.total(Metric.UNKNOWN_OUTCOMES) > 0 ? "degraded" : "idle";
+            return "degraded";
         }
         if (failed >= calls * DOWN_FROM) {
             return "down";

@@ -31,11 +31,10 @@ final class PaymentLists {
                         List.of(ShardKinds.CHECKOUT),
                         Inspection::read,
                         each -> each.checkout().key(),
-                        query -> Comparator.comparing(
-                                Inspection::checkout,
-                                query instanceof InspectionQuery.Stuck
-                                        ? Inspector.LONGEST_WAIT_FIRST
-                                        : Inspector.LAST_CHANGED_FIRST)));
+                        Inspection::rank,
+                        query -> query instanceof InspectionQuery.Stuck
+                                ? Comparator.comparing(Inspection::rank)
+                                : Comparator.comparing(Inspection::checkout, Inspector.LAST_CHANGED_FIRST)));
         transfers = new ShardList<>(
                 node,
                 new ShardList.Items<>(
@@ -43,11 +42,15 @@ final class PaymentLists {
                         ShardKinds.ALL,
                         OpenTransfer::read,
                         OpenTransfer::ref,
+                        OpenTransfer::rank,
                         _ -> OpenTransfer.OLDEST_FIRST));
     }
 
     void stuck(Exchange exchange) {
-        serveCheckouts(exchange, new InspectionQuery.Stuck(leastWaitMs(exchange), limit(exchange, MAX_STUCK)));
+        serveCheckouts(
+                exchange,
+                new InspectionQuery.Stuck(
+                        leastWaitMs(exchange), limit(exchange, MAX_STUCK) + 1, ShardList.after(exchange)));
     }
 
     void recent(Exchange exchange) {
@@ -55,7 +58,8 @@ final class PaymentLists {
     }
 
     void stuckTransfers(Exchange exchange) {
-        var query = new InspectionQuery.StuckTransfers(leastWaitMs(exchange), limit(exchange, MAX_STUCK));
+        var query = new InspectionQuery.StuckTransfers(
+                leastWaitMs(exchange), limit(exchange, MAX_STUCK) + 1, ShardList.after(exchange));
         transfers.serve(exchange, query, (each, json) -> show(each, exchange, json));
     }
 

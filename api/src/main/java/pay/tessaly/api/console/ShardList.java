@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.gather.Topic;
@@ -20,6 +24,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.saga.Reply;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,12 +33,14 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
     /**
      * @param name of the scatter-gather's topic, and of the answer's array
      * @param kinds the shards that have these items
+     * @param rank an item's place among the stuck, which is the cursor of the next page
      */
     record Items<T>(
             String name,
             List<String> kinds,
             Function<Decoder, T> reader,
             Function<T, Object> identity,
+            Function<T, WaitRank> rank,
             Function<InspectionQuery, Comparator<T>> order) {}
 
     /** Counts are kept by shard, because two nodes may both ask one while its leader changes. */
@@ -47,6 +54,8 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
         }
     }
 
+    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,18}):([!-~]{1,200})");
+
     private final Reactor reactor;
     private final ScatterGather scatterGather;
     private final Items<T> items;
@@ -58,10 +67,25 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
         scatterGather.offer(this);
     }
 
+    /** @param query one for the stuck must ask for one more than a page, to learn whether there are more */
     void serve(Exchange exchange, InspectionQuery query, BiConsumer<T, JsonGenerator> view) {
         reactor.loop()
                 .execute(() -> scatterGather.ask(
                         this, query, result -> exchange.resume(() -> show(exchange, query, result.answer(), view))));
+    }
+
+    /** Where the request's page starts. */
+    static WaitRank after(Exchange exchange) {
+        String cursor = exchange.target().parameter("after");
+        if (cursor == null || cursor.isEmpty()) {
+            return WaitRank.START;
+        }
+        Matcher parts = CURSOR.matcher(cursor);
+        if (!parts.matches()) {
+            throw Problem.invalid("after", "is not a cursor of this list");
+        }
+        exchange.requireLevel(FeatureLevel.V0_3);
+        return new WaitRank(Long.parseLong(parts.group(1)), parts.group(2));
     }
 
     private void show(Exchange exchange, InspectionQuery query, Found<T> found, BiConsumer<T, JsonGenerator> view) {
@@ -69,7 +93,15 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
                 .mapToInt(kind -> exchange.placement().shards(kind).size())
                 .sum();
         exchange.json(200, json -> {
+            List<T> page = found.first;
             if (!(query instanceof InspectionQuery.Recent)) {
+                boolean more = page.size() == query.limit();
+                json.writeBooleanProperty("more", more);
+                if (more) {
+                    page = page.subList(0, page.size() - 1);
+                    WaitRank last = items.rank.apply(page.getLast());
+                    json.writeStringProperty("next", last.sinceMs() + ":" + last.key());
+                }
                 json.writeNumberProperty(
                         "total",
                         found.countByShard.values().stream()
@@ -77,7 +109,7 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
                                 .sum());
             }
             json.writeNumberProperty("silent_shards", shards - found.countByShard.size());
-            Json.objects(json, items.name, found.first, each -> view.accept(each, json));
+            Json.objects(json, items.name, page, each -> view.accept(each, json));
         });
     }
 

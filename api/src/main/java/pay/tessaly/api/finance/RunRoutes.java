@@ -17,6 +17,7 @@ import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Schedule;
+import pay.tessaly.money.finance.Tally;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Split;
 import tools.jackson.core.JsonGenerator;
@@ -102,12 +103,14 @@ public final class RunRoutes {
 
     private static void progress(Progress progress, JsonGenerator json) {
         json.writeNumberProperty("accounts", progress.accounts()).writeNumberProperty("examined", progress.examined());
-        for (Progress.Fate fate : Progress.Fate.ALL) {
-            json.writeObjectPropertyStart(Json.name(fate))
-                    .writeNumberProperty("count", progress.of(fate).count())
-                    .writeNumberProperty("amount", progress.of(fate).amount())
-                    .writeEndObject();
-        }
+        Progress.Fate.ALL.forEach(fate -> show(Json.name(fate), progress.of(fate), json));
+    }
+
+    static void show(String name, Tally tally, JsonGenerator json) {
+        json.writeObjectPropertyStart(name)
+                .writeNumberProperty("count", tally.count())
+                .writeNumberProperty("amount", tally.amount())
+                .writeEndObject();
     }
 
     private static void addSchedule(Exchange exchange) {
@@ -166,7 +169,7 @@ public final class RunRoutes {
         return new Terms(body.currency("currency"), body.whole("minimum", 0, Split.MAX_AMOUNT, 0));
     }
 
-    private static void show(Terms terms, JsonGenerator json) {
+    static void show(Terms terms, JsonGenerator json) {
         json.writeStringProperty("currency", terms.currency()).writeNumberProperty("minimum", terms.minimum());
     }
 

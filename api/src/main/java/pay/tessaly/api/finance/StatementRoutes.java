@@ -3,6 +3,7 @@ package pay.tessaly.api.finance;
 import java.util.List;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Target;
@@ -48,6 +49,10 @@ public final class StatementRoutes {
         String seller = exchange.id(3, "seller");
         Span timesMs = Times.period(target);
         boolean csv = Ledgers.isSecond(target, "format", "json", "csv");
+        boolean major = Ledgers.isSecond(target, "amounts", "minor", "major");
+        if (major && !csv) {
+            throw Problem.invalid("amounts", "may be major only with format=csv");
+        }
         long[] spans = Cursor.ofPage(exchange, 4).positions();
         var query = new LedgerQuery.StatementPage(
                 seller,
@@ -69,7 +74,7 @@ public final class StatementRoutes {
                             Statement.read(answer),
                             closed);
                     if (csv) {
-                        exchange.respond(view.csv());
+                        exchange.respond(view.csv(major));
                     } else {
                         exchange.json(200, view::json);
                     }

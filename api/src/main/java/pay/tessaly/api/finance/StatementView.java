@@ -1,13 +1,17 @@
 package pay.tessaly.api.finance;
 
+import static java.util.stream.Collectors.joining;
 import static pay.tessaly.api.finance.Csv.text;
 import static pay.tessaly.money.journal.Account.IN_TRANSIT;
 import static pay.tessaly.money.journal.Account.PAYABLE;
 import static pay.tessaly.money.journal.Account.PENDING;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Placement;
@@ -57,25 +61,27 @@ record StatementView(
     }
 
     /** The pages, one after another, make one file: only the first has the column names. */
-    Response csv() {
+    Response csv(boolean majorUnits) {
+        int decimals =
+                majorUnits ? Math.max(0, Currency.getInstance(query.currency()).getDefaultFractionDigits()) : 0;
         StringBuilder csv = new StringBuilder();
         if (query.whole().equals(Span.UNSET)) {
-            csv.append(COLUMNS).append(balanceRow(!query.newestFirst()));
+            csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));
         }
-        lines().forEach(line -> csv.append(row(line)));
+        lines().forEach(line -> csv.append(row(line, decimals)));
         String next = next();
         if (next.isEmpty()) {
-            csv.append(balanceRow(query.newestFirst()));
+            csv.append(balanceRow(query.newestFirst(), decimals));
         }
         return Csv.page(csv, next);
     }
 
-    private String balanceRow(boolean opening) {
+    private String balanceRow(boolean opening, int decimals) {
         return ",," + (opening ? "opening" : "closing") + "_balance,,,,," + query.currency() + ",,,,"
-                + endOfRow(opening ? page.opening() : page.closing());
+                + endOfRow(opening ? page.opening() : page.closing(), decimals);
     }
 
-    private String row(Line line) {
+    private String row(Line line, int decimals) {
         Entry entry = line.placed.entry();
         Adjustment adjustment = entry.adjustment();
         return String.join(
@@ -88,16 +94,21 @@ record StatementView(
                         text(entry.operation()),
                         text(adjustment == null ? "" : adjustment.reason()),
                         entry.currency(),
-                        Long.toString(entry.split().amount()),
-                        Long.toString(entry.split().fee()),
-                        Long.toString(entry.split().tax()),
-                        line.change.toString())
-                + endOfRow(line.after);
+                        amount(BigInteger.valueOf(entry.split().amount()), decimals),
+                        amount(BigInteger.valueOf(entry.split().fee()), decimals),
+                        amount(BigInteger.valueOf(entry.split().tax()), decimals),
+                        amount(line.change, decimals))
+                + endOfRow(line.after, decimals);
     }
 
-    private static String endOfRow(Totals totals) {
-        return "," + totals.balance(PAYABLE) + ',' + totals.balance(IN_TRANSIT) + ',' + totals.balance(PENDING)
-                + "\r\n";
+    private static String endOfRow(Totals totals, int decimals) {
+        return Stream.of(PAYABLE, IN_TRANSIT, PENDING)
+                .map(account -> amount(totals.balance(account), decimals))
+                .collect(joining(",", ",", "\r\n"));
+    }
+
+    private static String amount(BigInteger minorUnits, int decimals) {
+        return new BigDecimal(minorUnits, decimals).toPlainString();
     }
 
     private List<Line> lines() {

@@ -48,6 +48,17 @@ public final class BreakRoutes {
             case "all" -> false;
             default -> throw Problem.invalid("status", "must be open or all");
         };
+        if (NewestFirst.isAskedFor(exchange)) {
+            new NewestFirst<>(
+                            "breaks",
+                            (before, limit) -> new ReconcileQuery.BreaksBefore(before, onlyOpen, limit),
+                            Break::read,
+                            Break::number,
+                            Break::foundAtMs,
+                            BreakRoutes::view)
+                    .answer(exchange);
+            return;
+        }
         new Listing<>(
                         "breaks",
                         "b",
@@ -71,9 +82,10 @@ public final class BreakRoutes {
             throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
         }
         Movement.Type direction = body.has("direction") ? direction(exchange, body) : null;
+        String keyName = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3) ? exchange.keyName() : "";
         ReconcileCommand command = direction == null
-                ? new ReconcileCommand.Resolve(id.number(), how, note)
-                : new ReconcileCommand.ResolveUnknown(id.number(), how, note, direction);
+                ? new ReconcileCommand.Resolve(id.number(), keyName, how, note)
+                : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction);
         exchange.write(id.shard(), ReconcileExtension.addressed(command), answer -> {
             Break now = Break.read(answer);
             boolean isUnknown = now.difference().cause() == Difference.Cause.UNKNOWN_ROW;
@@ -160,11 +172,18 @@ public final class BreakRoutes {
         Json.optional(json, "seller", difference.seller());
         side("gateway", difference.atGateway(), json);
         side("ledger", difference.inLedger(), json);
+        Json.objects(
+                json,
+                "surplus",
+                difference.amounts().entrySet(),
+                each -> json.writeStringProperty("currency", each.getKey())
+                        .writeNumberProperty("amount", each.getValue()));
         json.writeStringProperty("found_at", Json.time(shown.foundAtMs()));
         if (!shown.isOpen()) {
             json.writeStringProperty("resolution", Json.name(shown.resolution()))
                     .writeStringProperty("resolved_at", Json.time(shown.changedAtMs()));
             Json.optional(json, "note", shown.note());
+            Json.optional(json, "key", shown.keyName());
             Json.optional(json, "direction", type.isUnknown() ? directionOf(shown) : "");
         }
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.api.reconcile;
 
+import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.engine.json.Json;
@@ -9,19 +10,31 @@ import tools.jackson.core.JsonGenerator;
 
 /** Lists the late facts that are booked. */
 public final class LateFactRoute {
-    public static final Route ROUTE = new Route(
-            "GET",
-            "/v1/late-facts",
-            Route.Access.READ,
-            new Listing<>(
-                    "late_facts",
-                    "f",
-                    ReconcileQuery.ListLateFacts::new,
-                    LateFact::read,
-                    LateFact::id,
-                    LateFactRoute::view)::answer);
+    public static final Route ROUTE = new Route("GET", "/v1/late-facts", Route.Access.READ, LateFactRoute::list);
 
     private LateFactRoute() {}
+
+    private static void list(Exchange exchange) {
+        if (NewestFirst.isAskedFor(exchange)) {
+            new NewestFirst<>(
+                            "late_facts",
+                            ReconcileQuery.LateFactsBefore::new,
+                            LateFact::read,
+                            LateFact::number,
+                            LateFact::bookedAtMs,
+                            LateFactRoute::view)
+                    .answer(exchange);
+        } else {
+            new Listing<>(
+                            "late_facts",
+                            "f",
+                            ReconcileQuery.ListLateFacts::new,
+                            LateFact::read,
+                            LateFact::id,
+                            LateFactRoute::view)
+                    .answer(exchange);
+        }
+    }
 
     public static void view(LateFact fact, JsonGenerator json) {
         Movement movement = fact.booked().movement();

@@ -6,6 +6,7 @@ calls:
   GET /v1/stuck-checkouts:
     operationId: listStuckCheckouts
     summary: The checkouts that have waited longest, and for what
+    query: [after]
     parameters:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
@@ -13,6 +14,7 @@ calls:
   GET /v1/stuck-transfers:
     operationId: listStuckTransfers
     summary: The refunds and payouts that have waited longest, and for what
+    query: [after]
     parameters:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
@@ -139,6 +141,8 @@ schemas:
       total: {$ref: Count}
       silent_shards: {type: integer, description: "Shards that didn't answer, whose checkouts are missing here."}
       checkouts: {type: array, items: {$ref: InspectedCheckout}}
+      more: {type: boolean}
+      next: {type: string}
   StuckTransfer:
     type: object
     required: [type, id, currency, amount, waiting]
@@ -157,6 +161,8 @@ schemas:
       total: {$ref: Count}
       silent_shards: {type: integer, description: "Shards that didn't answer, whose refunds or payouts are missing here."}
       transfers: {type: array, items: {$ref: StuckTransfer}}
+      more: {type: boolean}
+      next: {type: string}
   Session:
     type: object
     required: [key, scope, cluster, node, sandbox, minor_digits]

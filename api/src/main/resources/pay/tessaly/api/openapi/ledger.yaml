@@ -19,6 +19,7 @@ calls:
       - {name: to, in: query, description: 'The last UTC day, or a time to stop before.', schema: {type: string}}
       - {name: order, in: query, schema: {type: string, enum: [oldest, newest]}}
       - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+      - {name: amounts, in: query, description: "With `major`, CSV has 12.50 for 1250 cents.", schema: {type: string, enum: [minor, major]}}
     answers: {200: [Statement, text/csv]}
   GET /v1/checkouts/{id}/entries:
     operationId: getCheckoutEntries
@@ -55,6 +56,14 @@ calls:
     description: A page may be short or empty while there is more.
     query: [after, limit]
     answers: {200: FundsPage}
+  GET /v1/sellers:
+    operationId: listSellers
+    summary: Every seller's balances, with a row for each currency
+    description: The order is fixed, but not by name. A page may be short or empty while there is more.
+    query: [after, limit]
+    parameters:
+      - {name: currency, in: query, description: By default all., schema: {$ref: Currency}}
+    answers: {200: BalancePage}
   GET /v1/debts:
     operationId: listDebts
     summary: The sellers whose payable balance is below zero
@@ -114,6 +123,7 @@ schemas:
     type: object
     required: [payable, in_transit, pending]
     properties:
+      seller: {$ref: Id}
       currency: {$ref: Currency}
       payable: {$ref: Total}
       in_transit: {$ref: Total}
@@ -147,6 +157,13 @@ schemas:
       currency: {$ref: Currency}
       owed: {$ref: Total}
       pending: {$ref: Total}
+  BalancePage:
+    type: object
+    required: [balances, more]
+    properties:
+      balances: {type: array, items: {$ref: SellerBalance}}
+      more: {type: boolean}
+      next: {type: string}
   DebtPage:
     type: object
     required: [debts, more]

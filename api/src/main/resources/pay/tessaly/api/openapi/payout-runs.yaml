@@ -13,6 +13,20 @@ calls:
     operationId: cancelPayoutRun
     summary: Start no more of a run's payouts
     answers: {200: PayoutRun, 202: PayoutRun}
+  GET /v1/payout-runs/{id}/unpaid:
+    operationId: listUnpaidSellers
+    summary: The sellers whom a run skipped, or whose payout was declined
+    description: The last page may be empty.
+    query: [after, limit]
+    answers: {200: UnpaidPage}
+  GET /v1/payout-run-preview:
+    operationId: previewPayoutRun
+    summary: What a run would pay now
+    description: It reads every account and reserves nothing. A run pays the balances as it finds them.
+    query: [currency]
+    parameters:
+      - {name: minimum, in: query, schema: {$ref: Part}}
+    answers: {200: PayoutRunPreview}
   GET /v1/payout-runs:
     operationId: listPayoutRuns
     summary: The runs, newest first
@@ -105,6 +119,28 @@ schemas:
     properties:
       count: {$ref: Count}
       amount: {$ref: Total}
+  PayoutRunPreview:
+    type: object
+    required: [currency, minimum, due, held]
+    properties:
+      currency: {$ref: Currency}
+      minimum: {$ref: Part}
+      due: {$ref: Tally}
+      held: {$ref: Tally}
+  UnpaidSeller:
+    type: object
+    required: [seller, reason, amount]
+    properties:
+      seller: {$ref: Id}
+      reason: {type: string, enum: [declined, held, id_taken]}
+      amount: {$ref: Total}
+  UnpaidPage:
+    type: object
+    required: [unpaid, more]
+    properties:
+      unpaid: {type: array, items: {$ref: UnpaidSeller}}
+      more: {type: boolean}
+      next: {type: string}
   PayoutRunPage:
     type: object
     required: [runs, more]

@@ -9,6 +9,7 @@ calls:
     query: [after, limit]
     parameters:
       - {name: status, in: query, schema: {type: string, enum: [open, all]}}
+      - {name: order, in: query, description: "`oldest` goes shard by shard. `newest` merges the shards by time, at most 100 a page.", schema: {type: string, enum: [oldest, newest]}}
     answers: {200: BreakPage}
   GET /v1/reconciliation/breaks/{id}:
     operationId: getBreak
@@ -24,6 +25,8 @@ calls:
     operationId: listLateFacts
     summary: What the gateway did by itself, such as chargebacks, returned payouts and fees
     query: [after, limit]
+    parameters:
+      - {name: order, in: query, description: "`oldest` goes shard by shard. `newest` merges the shards by time, at most 100 a page.", schema: {type: string, enum: [oldest, newest]}}
     answers: {200: LateFactPage}
 
 schemas:
@@ -85,10 +88,12 @@ schemas:
       seller: {$ref: Id}
       gateway: {$ref: RowAmount}
       ledger: {$ref: RowAmount}
+      surplus: {type: array, items: {$ref: RowAmount}, description: "What the gateway has more than the ledger, which a resolution moves. A negative amount is a loss."}
       found_at: {$ref: Time}
       resolution: {type: string, enum: [matched, write_off, seller]}
       resolved_at: {$ref: Time}
       note: {type: string}
+      key: {$ref: KeyName}
   BreakPage:
     type: object
     required: [breaks]

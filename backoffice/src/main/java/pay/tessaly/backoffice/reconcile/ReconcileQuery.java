@@ -32,6 +32,12 @@ public sealed interface ReconcileQuery extends Encodable {
 
     record ListLateFacts(int afterNumber, int limit) implements ReconcileQuery {}
 
+    /** Newest first. Since V0_3. */
+    record BreaksBefore(int number, boolean onlyOpen, int limit) implements ReconcileQuery {}
+
+    /** Newest first. Since V0_3. */
+    record LateFactsBefore(int number, int limit) implements ReconcileQuery {}
+
     @Override
     default void write(Encoder out) {
         out.number(StateMachineExtension.RECONCILIATION);
@@ -53,6 +59,10 @@ public sealed interface ReconcileQuery extends Encodable {
             case Positions() -> out.number(10);
             case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
                 out.number(2).number(afterNumber).flag(onlyOpen).number(limit);
+            case BreaksBefore(int number, boolean onlyOpen, int limit) ->
+                out.number(20).number(number).flag(onlyOpen).number(limit);
+            case LateFactsBefore(int number, int limit) ->
+                out.number(21).number(number).number(limit);
             case FindBreak(int number) -> out.number(3).number(number);
             case ListLateFacts(int afterNumber, int limit) ->
                 out.number(4).number(afterNumber).number(limit);
@@ -72,6 +82,8 @@ public sealed interface ReconcileQuery extends Encodable {
             case 2 -> new ListBreaks(in.count(), in.flag(), in.count());
             case 3 -> new FindBreak(in.count());
             case 4 -> new ListLateFacts(in.count(), in.count());
+            case 20 -> new BreaksBefore(in.count(), in.flag(), in.count());
+            case 21 -> new LateFactsBefore(in.count(), in.count());
             default -> throw MalformedException.unknown("reconciliation query", tag);
         };
     }

@@ -297,6 +297,10 @@ final class Reconciler implements StateMachineExtension.Duty {
                 Reply.of(out -> out.list(breaks.list(afterNumber, onlyOpen, limit), Break::write));
             case ReconcileQuery.ListLateFacts(int afterNumber, int limit) ->
                 Reply.of(out -> out.list(state.lateFacts(afterNumber, limit), LateFact::write));
+            case ReconcileQuery.BreaksBefore(int number, boolean onlyOpen, int limit) ->
+                Reply.of(out -> out.list(breaks.listBefore(number, onlyOpen, limit), Break::write));
+            case ReconcileQuery.LateFactsBefore(int number, int limit) ->
+                Reply.of(out -> out.list(state.lateFactsBefore(number, limit), LateFact::write));
             case ReconcileQuery.FindBreak(int number) -> {
                 Break found = breaks.find(number);
                 yield found == null

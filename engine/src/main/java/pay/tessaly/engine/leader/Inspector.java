@@ -1,6 +1,7 @@
 package pay.tessaly.engine.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -9,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.OpenTransfer;
+import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.OperationRef;
@@ -22,7 +25,6 @@ import pay.tessaly.money.saga.Verdict;
 /** Tells operators what a checkout shard's leader is working on. It stores nothing. */
 public final class Inspector {
     public static final int MAX_RECENT = 50;
-    public static final Comparator<Checkout> LONGEST_WAIT_FIRST = Comparator.comparingLong(Checkout::waitingSinceMs);
     public static final Comparator<Checkout> LAST_CHANGED_FIRST =
             Comparator.comparingLong(Checkout::changedAtMs).reversed();
 
@@ -45,13 +47,14 @@ public final class Inspector {
     Reply answer(InspectionQuery query, long wallMs) {
         return switch (query) {
             case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
-            case InspectionQuery.Stuck(long forMs, int limit) -> stuck(wallMs - forMs, limit);
+            case InspectionQuery.Stuck(long forMs, int limit, WaitRank after) -> stuck(wallMs - forMs, limit, after);
             case InspectionQuery.StuckTransfers asked ->
                 OpenTransfer.answer(
                         asked,
                         orchestrator.openRefunds().stream().map(each -> OpenTransfer.of(each, dispatcher)),
                         wallMs);
-            case InspectionQuery.Recent(int limit) -> list(finished.size(), finished.stream(), limit);
+            case InspectionQuery.Recent(int limit) ->
+                list(finished.size(), finished.stream().map(this::inspect), limit);
         };
     }
 
@@ -66,7 +69,7 @@ public final class Inspector {
     }
 
     /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */
-    private Reply stuck(long latestMs, int limit) {
+    private Reply stuck(long latestMs, int limit, WaitRank after) {
         Map<String, Long> sinceMs = new HashMap<>();
         dispatcher.forEachCall(call -> {
             if (call.ref().kind() != OperationRef.Kind.REFUND) {
@@ -82,22 +85,33 @@ public final class Inspector {
                 .unpackedCheckouts()
                 .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
                 .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
-        var longest = new PriorityQueue<Map.Entry<String, Long>>(Map.Entry.comparingByValue());
-        longest.addAll(sinceMs.entrySet());
-        int count = longest.size();
-        return list(count, Stream.generate(longest::remove).map(each -> open(each.getKey())), Math.min(limit, count));
+        PriorityQueue<WaitRank> longest = sinceMs.entrySet().stream()
+                .map(each -> new WaitRank(each.getValue(), each.getKey()))
+                .filter(rank -> rank.isAfter(after))
+                .collect(toCollection(PriorityQueue::new));
+        return list(
+                sinceMs.size(),
+                Stream.generate(longest::remove).map(this::inspectStuck),
+                Math.min(limit, longest.size()));
     }
 
     private Checkout open(String id) {
         return (Checkout) requireNonNull(orchestrator.find(id));
     }
 
-    private Reply list(int count, Stream<Checkout> checkouts, int limit) {
-        List<Inspection> first = checkouts.limit(limit).map(this::inspect).toList();
+    private Reply list(int count, Stream<Inspection> checkouts, int limit) {
+        List<Inspection> first = checkouts.limit(limit).toList();
         return Reply.of(out -> out.number(count).list(first, Inspection::write));
     }
 
     private Inspection inspect(Checkout checkout) {
-        return new Inspection(checkout, dispatcher.progress(checkout));
+        return new Inspection(checkout, dispatcher.progress(checkout), checkout.waitingSinceMs());
+    }
+
+    private Inspection inspectStuck(WaitRank rank) {
+        Inspection found = inspect(open(rank.key()));
+        return orchestrator.level().atLeast(FeatureLevel.V0_3)
+                ? new Inspection(found.checkout(), found.calls(), rank.sinceMs())
+                : found;
     }
 }

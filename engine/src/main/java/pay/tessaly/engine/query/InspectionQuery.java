@@ -16,9 +16,9 @@ public sealed interface InspectionQuery extends Encodable {
         }
     }
 
-    record Stuck(long forMs, int limit) implements InspectionQuery {}
+    record Stuck(long forMs, int limit, WaitRank after) implements InspectionQuery {}
 
-    record StuckTransfers(long forMs, int limit) implements InspectionQuery {}
+    record StuckTransfers(long forMs, int limit, WaitRank after) implements InspectionQuery {}
 
     record Recent(int limit) implements InspectionQuery {}
 
@@ -28,10 +28,18 @@ public sealed interface InspectionQuery extends Encodable {
     default void write(Encoder out) {
         switch (this) {
             case One(String id, boolean redrive) -> out.number(0).text(id).flag(redrive);
-            case Stuck(long forMs, int limit) -> out.number(1).number(forMs).number(limit);
-            case StuckTransfers(long forMs, int limit) ->
-                out.number(3).number(forMs).number(limit);
+            case Stuck(long forMs, int limit, WaitRank after) -> writePage(1, 4, forMs, limit, after, out);
+            case StuckTransfers(long forMs, int limit, WaitRank after) -> writePage(3, 5, forMs, limit, after, out);
             case Recent(int limit) -> out.number(2).number(limit);
+        }
+    }
+
+    /** A first page keeps release 0.2's form. A later one has a tag of its own, since V0_3. */
+    private static void writePage(int firstTag, int laterTag, long forMs, int limit, WaitRank after, Encoder out) {
+        if (after.equals(WaitRank.START)) {
+            out.number(firstTag).number(forMs).number(limit);
+        } else {
+            after.write(out.number(laterTag).number(forMs).number(limit));
         }
     }
 
@@ -39,9 +47,11 @@ public sealed interface InspectionQuery extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new One(in.text(), in.flag());
-            case 1 -> new Stuck(in.number(), in.count());
+            case 1 -> new Stuck(in.number(), in.count(), WaitRank.START);
             case 2 -> new Recent(in.count());
-            case 3 -> new StuckTransfers(in.number(), in.count());
+            case 3 -> new StuckTransfers(in.number(), in.count(), WaitRank.START);
+            case 4 -> new Stuck(in.number(), in.count(), WaitRank.read(in));
+            case 5 -> new StuckTransfers(in.number(), in.count(), WaitRank.read(in));
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

@@ -22,7 +22,11 @@ import pay.tessaly.money.saga.Saga;
  */
 public record OpenTransfer(OperationRef ref, String currency, long amount, long createdAtMs, List<CallProgress> calls)
         implements Encodable {
-    public static final Comparator<OpenTransfer> OLDEST_FIRST = Comparator.comparingLong(OpenTransfer::createdAtMs);
+    public static final Comparator<OpenTransfer> OLDEST_FIRST = Comparator.comparing(OpenTransfer::rank);
+
+    public WaitRank rank() {
+        return new WaitRank(createdAtMs, ref.kind().name() + ':' + ref.owner() + ':' + ref.part());
+    }
 
     public static OpenTransfer of(Refund refund, CallDispatcher dispatcher) {
         return new OpenTransfer(
@@ -47,10 +51,13 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
     }
 
     public static Reply answer(InspectionQuery.StuckTransfers query, Stream<OpenTransfer> open, long wallMs) {
-        List<OpenTransfer> stuck = open.filter(each -> each.createdAtMs <= wallMs - query.forMs())
+        List<OpenTransfer> stuck =
+                open.filter(each -> each.createdAtMs <= wallMs - query.forMs()).toList();
+        List<OpenTransfer> first = stuck.stream()
+                .filter(each -> each.rank().isAfter(query.after()))
                 .sorted(OLDEST_FIRST)
+                .limit(query.limit())
                 .toList();
-        List<OpenTransfer> first = stuck.subList(0, Math.min(stuck.size(), query.limit()));
         return Reply.of(out -> out.number(stuck.size()).list(first, OpenTransfer::write));
     }
 

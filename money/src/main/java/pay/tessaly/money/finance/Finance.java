@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
@@ -31,9 +33,10 @@ public final class Finance implements Encodable {
     private final Adjustments adjustments;
 
     /** @param isUsed whether a payout has this key */
-    public Finance(Archive archive, Journal journal, Predicate<String> isUsed, Payer payer) {
+    public Finance(
+            Archive archive, Supplier<FeatureLevel> level, Journal journal, Predicate<String> isUsed, Payer payer) {
         holds = new Holds(archive, notices);
-        sweeps = new Sweeps(archive, journal, isUsed, payer, holds);
+        sweeps = new Sweeps(archive, level, journal, isUsed, payer, holds);
         runs = new Runs(archive, notices);
         schedules = new Schedules(archive, runs);
         remittances = new Remittances(archive, journal);
@@ -76,6 +79,7 @@ public final class Finance implements Encodable {
                     sweeps.progress(id).write(out);
                     out.flag(holds.stopAll());
                 });
+            case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };

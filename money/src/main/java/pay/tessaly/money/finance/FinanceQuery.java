@@ -18,7 +18,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** This shard's {@link Progress} with a run, and then whether all payouts are held. */
         SWEEP,
         SCHEDULE,
-        SCHEDULES;
+        SCHEDULES,
+        /** A page of this shard's {@link Unpaid} sellers of a run. Since V0_3. */
+        UNPAID;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -9,15 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
@@ -32,12 +35,22 @@ public final class Sweeps implements Encodable {
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
     private final Filed<Progress> finished;
+    private final Archive archive;
+    private final Supplier<FeatureLevel> level;
     private final Journal journal;
     private final Predicate<String> isUsed;
     private final Payer payer;
     private final Holds holds;
 
-    Sweeps(Archive archive, Journal journal, Predicate<String> isUsed, Payer payer, Holds holds) {
+    Sweeps(
+            Archive archive,
+            Supplier<FeatureLevel> level,
+            Journal journal,
+            Predicate<String> isUsed,
+            Payer payer,
+            Holds holds) {
+        this.archive = archive;
+        this.level = level;
         finished = new Filed<>(archive, "sweep", Progress::read);
         this.journal = journal;
         this.isUsed = isUsed;
@@ -91,19 +104,45 @@ public final class Sweeps implements Encodable {
         return Verdict.OK;
     }
 
-    private void examine(Sweep sweep, SellerAccounts accounts, long nowMs, Effects effects) {
+    /** What a run would make of one step's accounts, from this row on. Those whom it would pay count as pending. */
+    public Progress preview(Terms terms, int row) {
+        Progress step = new Progress();
+        step.accounts = accounts().size();
+        step.examined = row;
+        for (int left = MAX_STEP_ACCOUNTS; left > 0 && step.examined < step.accounts; ) {
+            SellerAccounts next = accounts().get(step.examined++);
+            left -= next.costOfReading();
+            long amount = dueTo(next, terms);
+            if (amount > 0) {
+                // A hold on all only makes a run wait.
+                step.count(holds.on(next.seller()).isEmpty() ? Fate.PENDING : Fate.HELD, amount);
+            }
+        }
+        return step;
+    }
+
+    /** 0 if a run with these terms passes over the accounts. */
+    private static long dueTo(SellerAccounts accounts, Terms terms) {
         BigInteger payable = accounts.totals().balance(Account.PAYABLE);
-        if (!accounts.currency().equals(sweep.terms.currency())
-                || payable.compareTo(BigInteger.valueOf(sweep.terms.minimum())) <= 0) {
+        return accounts.currency().equals(terms.currency())
+                        && payable.compareTo(BigInteger.valueOf(terms.minimum())) > 0
+                ? payable.min(MAX_PAYOUT).longValueExact()
+                : 0;
+    }
+
+    private void examine(Sweep sweep, SellerAccounts accounts, long nowMs, Effects effects) {
+        long amount = dueTo(accounts, sweep.terms);
+        if (amount == 0) {
             return;
         }
         String seller = accounts.seller();
         String id = Run.PAYOUT_PREFIX + sweep.run;
-        long amount = payable.min(MAX_PAYOUT).longValueExact();
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);
+            note(sweep, new Unpaid(seller, Fate.HELD, amount));
         } else if (isUsed.test(Saga.key(seller, id))) {
             sweep.progress.count(Fate.ID_TAKEN, amount);
+            note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
             payer.start(seller, id, accounts.currency(), amount, nowMs, effects);
             sweep.pending.add(seller);
@@ -117,8 +156,22 @@ public final class Sweeps implements Encodable {
         Sweep sweep = id.startsWith(Run.PAYOUT_PREFIX) ? open.get(id.substring(Run.PAYOUT_PREFIX.length())) : null;
         if (sweep != null && payout.isFinal() && sweep.pending.remove(Saga.ownerOf(payout.key()))) {
             sweep.progress.settle(payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED, payout.amount());
+            if (!payout.step().hasSucceeded()) {
+                note(sweep, new Unpaid(Saga.ownerOf(payout.key()), Fate.DECLINED, payout.amount()));
+            }
             fileIfOver(sweep);
         }
+    }
+
+    private void note(Sweep sweep, Unpaid seller) {
+        if (level.get().atLeast(FeatureLevel.V0_3)) {
+            unpaidBy(sweep.run).add(seller);
+        }
+    }
+
+    /** A trail of {@link Unpaid}. */
+    Trail unpaidBy(String run) {
+        return Trail.named(archive, "unpaid:" + run);
     }
 
     private void fileIfOver(Sweep sweep) {

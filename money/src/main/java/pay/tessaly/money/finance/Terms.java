@@ -11,7 +11,7 @@ public record Terms(String currency, long minimum) implements Encodable {
         out.text(currency).number(minimum);
     }
 
-    static Terms read(Decoder in) {
+    public static Terms read(Decoder in) {
         return new Terms(in.text(), in.number());
     }
 }

@@ -60,7 +60,7 @@ public final class Ledger implements SagaStateMachine {
         this.archive = archive;
         journal = new Journal(archive, accountsInMemory);
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
-        finance = new Finance(archive, journal, key -> payouts.find(key) != null, this::startPayout);
+        finance = new Finance(archive, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
         pending = new PendingFunds(archive, journal);
     }
 

@@ -11,6 +11,7 @@ import pay.tessaly.base.Encoder;
  *
  * @param number counts from 1 on each shard
  * @param version rises with each change
+ * @param keyName the key that resolved it. It is empty if none did, or if a release before 0.3 was running
  */
 public record Break(
         int shard,
@@ -20,8 +21,12 @@ public record Break(
         long foundAtMs,
         Resolution resolution,
         String note,
+        String keyName,
         long changedAtMs)
         implements Encodable {
+    /** Leads a key's name. It stands before a resolution, none of which has this number. */
+    private static final int SIGNED = 100;
+
     /** Where the amount went from suspense. */
     public enum Resolution {
         OPEN,
@@ -53,25 +58,48 @@ public record Break(
         return id() + ':' + difference.cause().name().toLowerCase(Locale.ROOT);
     }
 
-    Break changed(Difference now, Resolution how, String why, long nowMs) {
-        return new Break(shard, number, version + 1, now, foundAtMs, how, why, nowMs);
+    Break changed(Difference now, Resolution how, long nowMs) {
+        return resolved(now, how, "", "", nowMs);
+    }
+
+    Break resolved(Difference now, Resolution how, String why, String byKey, long nowMs) {
+        return new Break(shard, number, version + 1, now, foundAtMs, how, why, byKey, nowMs);
+    }
+
+    /** Writes nothing for an empty name, which leaves release 0.2's form. */
+    static Encoder writeKeyName(String keyName, Encoder out) {
+        return keyName.isEmpty() ? out : out.number(SIGNED).text(keyName);
+    }
+
+    static String readKeyName(Decoder in) {
+        return in.skipIf(SIGNED) ? in.text() : "";
     }
 
     @Override
     public void write(Encoder out) {
         difference.write(out.number(shard).number(number).number(version));
-        out.number(foundAtMs).choice(resolution).text(note).number(changedAtMs);
+        writeKeyName(keyName, out.number(foundAtMs))
+                .choice(resolution)
+                .text(note)
+                .number(changedAtMs);
     }
 
     public static Break read(Decoder in) {
+        int shard = in.count();
+        int number = in.count();
+        int version = in.count();
+        Difference difference = Difference.read(in);
+        long foundAtMs = in.number();
+        String keyName = readKeyName(in);
         return new Break(
-                in.count(),
-                in.count(),
-                in.count(),
-                Difference.read(in),
-                in.number(),
+                shard,
+                number,
+                version,
+                difference,
+                foundAtMs,
                 in.choice(Resolution.ALL),
                 in.text(),
+                keyName,
                 in.number());
     }
 }

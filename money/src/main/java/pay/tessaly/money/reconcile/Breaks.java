@@ -51,7 +51,7 @@ public final class Breaks implements Encodable {
             moveFromSuspense(earlier, -1, nowMs);
             moveToSuspense(earlier, -1, cleared, nowMs);
             boolean agrees = isNothing(whole);
-            Break merged = earlier.changed(whole, agrees ? Break.Resolution.MATCHED : Break.Resolution.OPEN, "", nowMs);
+            Break merged = earlier.changed(whole, agrees ? Break.Resolution.MATCHED : Break.Resolution.OPEN, nowMs);
             moveToSuspense(save(merged), 1, cleared, nowMs);
         } else if (!isNothing(single)) {
             boolean repeated = earlier != null && found.inLedger() == null;
@@ -99,9 +99,9 @@ public final class Breaks implements Encodable {
         moveFromSuspense(earlier, -1, nowMs);
         post(earlier, cause.operation(), -1, EntryKind.BREAK_SURPLUS, EntryKind.BREAK_SHORTFALL, nowMs);
         if (excess.amount() == 0) {
-            save(earlier.changed(earlier.difference(), Break.Resolution.MATCHED, "", nowMs));
+            save(earlier.changed(earlier.difference(), Break.Resolution.MATCHED, nowMs));
         } else {
-            moveToSuspense(save(earlier.changed(now, Break.Resolution.OPEN, "", nowMs)), 1, new Sums(), nowMs);
+            moveToSuspense(save(earlier.changed(now, Break.Resolution.OPEN, nowMs)), 1, new Sums(), nowMs);
         }
         return number;
     }
@@ -122,7 +122,7 @@ public final class Breaks implements Encodable {
         }
         Difference known = new Difference(
                 row.cause(), row.either().as(asked.type()), null, row.reference(), row.checkout(), row.seller());
-        Break resolved = save(found.changed(known, asked.how(), asked.note(), nowMs));
+        Break resolved = save(found.resolved(known, asked.how(), asked.note(), asked.keyName(), nowMs));
         moveToSuspense(resolved, 1, cleared, nowMs);
         moveFromSuspense(resolved, 1, nowMs);
         return Reply.of(resolved);
@@ -138,17 +138,20 @@ public final class Breaks implements Encodable {
     void add(Difference found, Sums cleared, long nowMs) {
         count++;
         moveToSuspense(
-                save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", nowMs)), 1, cleared, nowMs);
+                save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", "", nowMs)),
+                1,
+                cleared,
+                nowMs);
     }
 
     /** Answers with the break as it now is, which shows the caller whether its own resolution took effect. */
-    Reply resolve(int number, Break.Resolution how, String note, long nowMs) {
-        Break found = find(number);
+    Reply resolve(ReconcileCommand.Resolve asked, long nowMs) {
+        Break found = find(asked.number());
         if (found == null) {
             return Verdict.NOT_FOUND;
         }
-        if (canResolve(found, how) && found.difference().cause() != Difference.Cause.UNKNOWN_ROW) {
-            found = save(found.changed(found.difference(), how, note, nowMs));
+        if (canResolve(found, asked.how()) && found.difference().cause() != Difference.Cause.UNKNOWN_ROW) {
+            found = save(found.resolved(found.difference(), asked.how(), asked.note(), asked.keyName(), nowMs));
             moveFromSuspense(found, 1, nowMs);
         }
         return Reply.of(found);
@@ -226,6 +229,18 @@ public final class Breaks implements Encodable {
                 break;
             }
             Optional.ofNullable(findOwn(number)).ifPresent(found::add);
+        }
+        return found;
+    }
+
+    /** Newest first, from the one before this number. */
+    public List<Break> listBefore(int beforeNumber, boolean onlyOpen, int limit) {
+        List<Break> found = new ArrayList<>();
+        for (int number = Math.min(beforeNumber, count + 1); number > 1 && found.size() < limit; ) {
+            number = onlyOpen ? open.previousSetBit(number - 1) : number - 1;
+            if (number > 0) {
+                Optional.ofNullable(findOwn(number)).ifPresent(found::add);
+            }
         }
         return found;
     }

@@ -19,13 +19,18 @@ public sealed interface ReconcileCommand extends Encodable {
     /** A late fact about one of the shard's operations, from a callback or from the feed. */
     record TakeBack(Movement fact, OperationRef parent) implements ReconcileCommand {}
 
-    record Resolve(int number, Break.Resolution how, String note) implements ReconcileCommand {}
+    /** @param keyName empty until every node runs V0_3 */
+    record Resolve(int number, String keyName, Break.Resolution how, String note) implements ReconcileCommand {
+        public Resolve(int number, Break.Resolution how, String note) {
+            this(number, "", how, note);
+        }
+    }
 
     /** A gateway's fee or a bank transfer, from the feed. */
     record BookRow(Movement row) implements ReconcileCommand {}
 
     /** @param type one of the three unknown ones, which says where the row's money went */
-    record ResolveUnknown(int number, Break.Resolution how, String note, Movement.Type type)
+    record ResolveUnknown(int number, String keyName, Break.Resolution how, String note, Movement.Type type)
             implements ReconcileCommand {}
 
     /** It replaces the gateway's last one. */
@@ -42,11 +47,16 @@ public sealed interface ReconcileCommand extends Encodable {
                 fact.write(out.number(1));
                 parent.write(out);
             }
-            case Resolve(int number, Break.Resolution how, String note) ->
-                out.number(2).number(number).choice(how).text(note);
+            case Resolve(int number, String keyName, Break.Resolution how, String note) ->
+                Break.writeKeyName(keyName, out.number(2).number(number))
+                        .choice(how)
+                        .text(note);
             case BookRow(Movement row) -> row.write(out.number(3));
-            case ResolveUnknown(int number, Break.Resolution how, String note, Movement.Type type) ->
-                out.number(4).number(number).choice(how).text(note).choice(type);
+            case ResolveUnknown(int number, String keyName, Break.Resolution how, String note, Movement.Type type) ->
+                Break.writeKeyName(keyName, out.number(4).number(number))
+                        .choice(how)
+                        .text(note)
+                        .choice(type);
             case SavePosition(int gateway, Position position) ->
                 position.write(out.number(5).number(gateway));
         }
@@ -57,11 +67,15 @@ public sealed interface ReconcileCommand extends Encodable {
         return switch (tag) {
             case 0 -> new Advance(in.number(), Sums.read(in), in.list(Difference::read), in.bytes());
             case 1 -> new TakeBack(Movement.read(in), OperationRef.read(in));
-            case 2 -> new Resolve(in.count(), in.choice(Break.Resolution.ALL), in.text());
+            case 2 -> new Resolve(in.count(), Break.readKeyName(in), in.choice(Break.Resolution.ALL), in.text());
             case 3 -> new BookRow(Movement.read(in));
             case 4 ->
                 new ResolveUnknown(
-                        in.count(), in.choice(Break.Resolution.ALL), in.text(), in.choice(Movement.Type.ALL));
+                        in.count(),
+                        Break.readKeyName(in),
+                        in.choice(Break.Resolution.ALL),
+                        in.text(),
+                        in.choice(Movement.Type.ALL));
             case 5 -> new SavePosition(in.count(), Position.read(in));
             default -> throw MalformedException.unknown("reconciliation command", tag);
         };

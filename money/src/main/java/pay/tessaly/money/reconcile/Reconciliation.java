@@ -55,8 +55,7 @@ public final class Reconciliation implements Encodable {
         return switch (command) {
             case ReconcileCommand.Advance advance -> advance(advance, nowMs);
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
-            case ReconcileCommand.Resolve(int number, Break.Resolution how, String note) ->
-                breaks.resolve(number, how, note, nowMs);
+            case ReconcileCommand.Resolve asked -> breaks.resolve(asked, nowMs);
             case ReconcileCommand.BookRow(Movement row) -> book(row, nowMs);
             case ReconcileCommand.ResolveUnknown asked -> {
                 Sums cleared = new Sums();
@@ -183,8 +182,18 @@ public final class Reconciliation implements Encodable {
 
     /** Oldest first. */
     public List<LateFact> lateFacts(int afterNumber, int limit) {
-        return IntStream.rangeClosed(afterNumber + 1, lateFacts)
-                .limit(limit)
+        return lateFacts(IntStream.rangeClosed(afterNumber + 1, lateFacts), limit);
+    }
+
+    /** Newest first. */
+    public List<LateFact> lateFactsBefore(int beforeNumber, int limit) {
+        return lateFacts(
+                IntStream.iterate(Math.min(beforeNumber - 1, lateFacts), number -> number > 0, number -> number - 1),
+                limit);
+    }
+
+    private List<LateFact> lateFacts(IntStream numbers, int limit) {
+        return numbers.limit(limit)
                 .mapToObj(
                         number -> LateFact.read(archive.read(positionOf(number)).value()))
                 .toList();

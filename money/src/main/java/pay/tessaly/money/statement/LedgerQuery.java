@@ -6,6 +6,8 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.finance.Sweeps;
+import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
@@ -46,11 +48,14 @@ public sealed interface LedgerQuery extends Encodable {
     record PendingLegs(String seller, long from, int limit) implements LedgerQuery {}
 
     /**
-     * Gives {@link Debts}.
+     * Gives an {@link AccountPage}.
      *
      * @param currency empty for all
      */
-    record InDebt(String currency, int row, int limit) implements LedgerQuery {}
+    record Accounts(String currency, boolean onlyInDebt, int row, int limit) implements LedgerQuery {}
+
+    /** Gives what {@link Sweeps#preview} does. */
+    record RunPreview(int row, Terms terms) implements LedgerQuery {}
 
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
@@ -81,7 +86,10 @@ public sealed interface LedgerQuery extends Encodable {
             }
             case PendingLegs(String seller, long from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);
-            case InDebt query -> Reply.of(Debts.search(journal.balances().inOrderOpened(), query));
+            case Accounts query ->
+                Reply.of(AccountPage.search(journal.balances().inOrderOpened(), query));
+            case RunPreview(int row, Terms terms) ->
+                Reply.of(ledger.finance().sweeps().preview(terms, row));
         };
     }
 
@@ -108,8 +116,9 @@ public sealed interface LedgerQuery extends Encodable {
                 out.number(30).text(checkout).text(seller);
             case PendingLegs(String seller, long from, int limit) ->
                 out.number(31).text(seller).number(from).number(limit);
-            case InDebt(String currency, int row, int limit) ->
-                out.number(32).text(currency).number(row).number(limit);
+            case Accounts(String currency, boolean onlyInDebt, int row, int limit) ->
+                out.number(32).text(currency).flag(onlyInDebt).number(row).number(limit);
+            case RunPreview(int row, Terms terms) -> terms.write(out.number(33).number(row));
         }
     }
 
@@ -127,7 +136,8 @@ public sealed interface LedgerQuery extends Encodable {
             case 10 -> new ClosedBefore();
             case 30 -> new FundsOf(in.text(), in.text());
             case 31 -> new PendingLegs(in.text(), in.number(), in.count());
-            case 32 -> new InDebt(in.text(), in.count(), in.count());
+            case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
+            case 33 -> new RunPreview(in.count(), Terms.read(in));
             default -> throw MalformedException.unknown("ledger query", tag);
         };
     }

@@ -3,8 +3,12 @@ package pay.tessaly.money.finance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.FinanceCommand.AddSchedule;
 import pay.tessaly.money.finance.FinanceCommand.Advance;
 import pay.tessaly.money.finance.FinanceCommand.CopyHold;
@@ -85,6 +89,36 @@ class FinanceTest {
         assertThat(Fate.ALL.stream().map(progress()::of))
                 .containsExactly(
                         Tally.ZERO, tally(2, 101 + Split.MAX_AMOUNT), tally(1, 200), tally(1, 300), tally(1, 400));
+    }
+
+    @ParameterizedTest
+    @EnumSource(FeatureLevel.class)
+    void aPreviewForetellsASweepWhichThenNamesWhomItLeftUnpaid(FeatureLevel level) {
+        desk.ledger().upgrade(level);
+        earn("at-minimum", 100);
+        earn("declined", 200);
+        earn("held", 300);
+        desk.apply(new PlaceHold("held", "h", "why", "key"));
+        Progress preview = finance().sweeps().preview(TERMS, 0);
+        assertThat(List.of(preview.of(Fate.PENDING), preview.of(Fate.HELD)))
+                .containsExactly(tally(1, 200), tally(1, 300));
+
+        for (FinanceCommand command :
+                List.of(new StartSweep("r", TERMS), new Advance("r", 0, 10), new Advance("r", 0, 10))) {
+            desk.apply(command);
+        }
+        settle(desk.calls.getFirst(), Outcome.Result.DECLINED);
+        settle(desk.calls.getFirst(), Outcome.Result.DECLINED);
+
+        List<Unpaid> unpaid = new ArrayList<>();
+        finance().sweeps().unpaidBy("r").forEach(link -> unpaid.add(Unpaid.read(link)));
+        assertThat(unpaid)
+                .isEqualTo(
+                        level == FeatureLevel.V0_2
+                                ? List.of()
+                                : List.of(
+                                        new Unpaid("declined", Fate.DECLINED, 200),
+                                        new Unpaid("held", Fate.HELD, 300)));
     }
 
     @Test

@@ -12,13 +12,15 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Account;
-import pay.tessaly.money.statement.Debts;
+import pay.tessaly.money.statement.AccountPage;
 import pay.tessaly.money.statement.LedgerQuery;
+import tools.jackson.core.JsonGenerator;
 
-/** One page of the sellers whose payable balance is below zero. It goes through the ledger shards' accounts in order. */
-public final class DebtSearch {
-    public static final Route ROUTE =
-            new Route("GET", "/v1/debts", Route.Access.READ, exchange -> new DebtSearch(exchange).step());
+/** One page of the sellers' balances, or of those that are below zero. It goes through the ledger shards' accounts in order. */
+public final class AccountSearch {
+    public static final List<Route> ROUTES = List.of(
+            new Route("GET", "/v1/sellers", Route.Access.READ, exchange -> new AccountSearch(exchange, false).step()),
+            new Route("GET", "/v1/debts", Route.Access.READ, exchange -> new AccountSearch(exchange, true).step()));
 
     /** After this long a page goes out as it is, even if it is empty. */
     private static final long PATIENCE_MS = 2000;
@@ -26,13 +28,15 @@ public final class DebtSearch {
     private final Exchange exchange;
     private final List<Shard> shards;
     private final String currency;
+    private final boolean onlyInDebt;
     private final int limit;
     private final long startedMs;
-    private final List<Debts.Debt> found = new ArrayList<>();
+    private final List<AccountPage.Row> found = new ArrayList<>();
     private int shard;
     private int row;
 
-    private DebtSearch(Exchange exchange) {
+    private AccountSearch(Exchange exchange, boolean onlyInDebt) {
+        this.onlyInDebt = onlyInDebt;
         this.exchange = exchange;
         shards = exchange.placement().shards(ShardKinds.LEDGER);
         String asked = exchange.target().parameter("currency");
@@ -49,11 +53,11 @@ public final class DebtSearch {
     }
 
     private void step() {
-        var query = new LedgerQuery.InDebt(currency, row, limit - found.size());
+        var query = new LedgerQuery.Accounts(currency, onlyInDebt, row, limit - found.size());
         Ledgers.ask(exchange, shards.get(shard), query, answer -> {
-            Debts debts = Debts.read(answer);
-            found.addAll(debts.found());
-            row = debts.nextRow();
+            AccountPage page = AccountPage.read(answer);
+            found.addAll(page.found());
+            row = page.nextRow();
             shard += row == 0 ? 1 : 0;
             boolean isLate = exchange.reactor().loop().nowMs() - startedMs > PATIENCE_MS;
             if (shard == shards.size() || found.size() == limit || isLate) {
@@ -66,19 +70,21 @@ public final class DebtSearch {
 
     private void show() {
         exchange.json(200, json -> {
-            Json.objects(
-                    json,
-                    "debts",
-                    found,
-                    debt -> json.writeStringProperty("seller", debt.seller())
-                            .writeStringProperty("currency", debt.currency())
-                            .writeNumberProperty(
-                                    "owed",
-                                    debt.totals().balance(Account.PAYABLE).negate())
-                            .writeNumberProperty("pending", debt.totals().balance(Account.PENDING)));
+            Json.objects(json, onlyInDebt ? "debts" : "balances", found, each -> show(each, json));
             Ledgers.next(
                     shard == shards.size() ? "" : new Cursor(0, new long[] {shard, row}).text(exchange.placement()),
                     json);
         });
+    }
+
+    private void show(AccountPage.Row account, JsonGenerator json) {
+        json.writeStringProperty("seller", account.seller()).writeStringProperty("currency", account.currency());
+        if (onlyInDebt) {
+            json.writeNumberProperty(
+                            "owed", account.totals().balance(Account.PAYABLE).negate())
+                    .writeNumberProperty("pending", account.totals().balance(Account.PENDING));
+        } else {
+            StatementView.balances(account.totals(), json);
+        }
     }
 }

@@ -1,0 +1,109 @@
+package pay.tessaly.api.finance;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.api.Cursor;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.Valid;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.Progress;
+import pay.tessaly.money.finance.Terms;
+import pay.tessaly.money.finance.Unpaid;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.statement.LedgerQuery;
+
+/** What a payout run would pay, and whom one didn't. */
+public final class RunReports {
+    public static final List<Route> ROUTES = List.of(
+            new Route("GET", "/v1/payout-run-preview", Route.Access.READ, RunReports::preview),
+            new Route("GET", "/v1/payout-runs/{id}/unpaid", Route.Access.READ, RunReports::unpaid));
+
+    private RunReports() {}
+
+    private static void preview(Exchange exchange) {
+        Terms terms = new Terms(Valid.currency("currency", exchange.target().parameter("currency")), minimum(exchange));
+        exchange.requireLevel(FeatureLevel.V0_3);
+        List<Progress> steps = new ArrayList<>();
+        Fanout.forEach(
+                exchange.placement().shards(ShardKinds.LEDGER),
+                (shard, done) -> previewFrom(new LedgerQuery.RunPreview(0, terms), exchange, shard, steps, done),
+                () -> exchange.json(200, json -> {
+                    Progress sum = Progress.sum(steps);
+                    RunRoutes.show(terms, json);
+                    RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
+                    RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
+                }));
+    }
+
+    private static long minimum(Exchange exchange) {
+        String text = exchange.target().parameter("minimum");
+        if (text != null && (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > Split.MAX_AMOUNT)) {
+            throw Problem.invalid("minimum", "must be a whole number from 0 to " + Split.MAX_AMOUNT);
+        }
+        return text == null ? 0 : Long.parseLong(text);
+    }
+
+    private static void previewFrom(
+            LedgerQuery.RunPreview query, Exchange exchange, Shard shard, List<Progress> steps, Runnable done) {
+        Ledgers.ask(exchange, shard, query, answer -> {
+            Progress step = Progress.read(answer);
+            steps.add(step);
+            if (step.examined() < step.accounts()) {
+                previewFrom(new LedgerQuery.RunPreview(step.examined(), query.terms()), exchange, shard, steps, done);
+            } else {
+                done.run();
+            }
+        });
+    }
+
+    private static void unpaid(Exchange exchange) {
+        String run = exchange.id(3, "id");
+        long[] place = Cursor.ofPage(exchange, 2).positions();
+        if (place[0] < 0
+                || place[0] >= exchange.placement().shards(ShardKinds.LEDGER).size()) {
+            throw Problem.invalid("after", "is not a cursor of this list");
+        }
+        exchange.requireLevel(FeatureLevel.V0_3);
+        Ledgers.askHome(
+                exchange,
+                Subject.RUN.of(run),
+                _ -> unpaidFrom((int) place[0], place[1], exchange, run, new ArrayList<>()));
+    }
+
+    /** Goes through the ledger shards in order, until the page is full. */
+    private static void unpaidFrom(int shard, long position, Exchange exchange, String run, List<Unpaid> found) {
+        List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
+        int room = Ledgers.limit(exchange) - found.size();
+        if (room == 0 || shard == shards.size()) {
+            exchange.json(200, json -> {
+                Json.objects(
+                        json,
+                        "unpaid",
+                        found,
+                        each -> json.writeStringProperty("seller", each.seller())
+                                .writeStringProperty("reason", Json.name(each.fate()))
+                                .writeNumberProperty("amount", each.amount()));
+                Ledgers.next(
+                        shard == shards.size()
+                                ? ""
+                                : new Cursor(0, new long[] {shard, position}).text(exchange.placement()),
+                        json);
+            });
+            return;
+        }
+        Ledgers.ask(exchange, shards.get(shard), new FinanceQuery(Subject.UNPAID, "", run, position, room), page -> {
+            found.addAll(page.list(Unpaid::read));
+            long next = page.number();
+            unpaidFrom(next == Trail.NONE ? shard + 1 : shard, next, exchange, run, found);
+        });
+    }
+}
