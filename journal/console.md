@@ -51,3 +51,21 @@ That suite's first version failed at seed 24: the overview showed an open checko
 The suite also caught a later change. Captures that succeed came to be held back and committed together, and the timeline
 showed them as open with nobody working on them. The first fix showed any call that the driver didn't know as being saved,
 which hid exactly what the check looks for. The driver now keeps a held success until it is committed.
+
+## Lists that page
+
+A review of 0.2.2 found lists that stopped at 25 or 50 rows, in no useful order.
+
+| List | Chosen | What lost |
+| --- | --- | --- |
+| Breaks and late facts, newest first | A merge of the shards by time. The cursor has each shard's last number | A time as the cursor needs a binary search of each history, which has gaps after a split. Sorting in the browser means reading them all |
+| The stuck | The cursor is the last row's time and id | An offset skips rows as earlier ones finish, and makes each shard send offset + limit |
+| Sellers | The scan that finds debts, with no filter | An order by name needs an index that every new account pays for |
+| Whom a run left out | A trail in the history, written only for those sellers | Working it out afterwards costs a look-up for each account, and can't tell who was held then |
+
+The first cursor of the stuck used the checkout's stored wait, and gave the same page for ever. A shard sorts by its calls in
+flight, and a capture that is sent early is stored with an earlier time than it has there. Unpacking every stuck checkout would
+hold the reactor up in a brownout, so the shard now sends the time that it sorted by.
+
+One error at a quiet gateway was 0.24 failures a second of 0.47 calls, and so "degraded". A share now counts only above 2
+failures a second, or with unknown outcomes that are several or old.

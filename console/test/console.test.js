@@ -1,82 +1,10 @@
-// Starts `tpay up` and uses its console in Chromium, as a newcomer would.
+// Uses the console in Chromium, as a newcomer would. The tests run in order, on one cluster.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
-
-const PATIENCE_MS = 60_000;
-const MARKUP = `<img src=x onerror="document.title='run'">`;
-
-const folder = mkdtempSync(join(tmpdir(), "tpay-console-"));
-const executablePath = (process.env.PATH ?? "")
-  .split(delimiter)
-  .map((each) => join(each, "chromium"))
-  .find(existsSync);
-assert.ok(executablePath, "this test needs chromium on the PATH");
-
-const browser = await chromium.launch({ executablePath });
-const page = await browser.newPage();
-page.setDefaultTimeout(PATIENCE_MS);
-
-/** @type {string[]} Script errors, and whatever the page's policy had to block. */
-const faults = [];
-page.on("pageerror", (error) => faults.push(error.message));
-page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && faults.push(line.text()));
-
-// No await may follow this until its output is read, or an early exit would go unnoticed.
-const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
-  stdio: ["ignore", "pipe", "inherit"],
-});
-
-let base = "";
-let key = "";
-
-/** @type {(method: string, path: string, body?: object) => Promise<any>} */
-const api = async (method, path, body) =>
-  (
-    await fetch(base + path, { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) })
-  ).json();
-
-/** @param {string | RegExp} text */
-const see = (text) => page.getByText(text).first().waitFor();
-
-/** @param {string} name */
-const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
-
-/** @param {string} name */
-const open = (name) => page.getByRole("navigation", { name: "Pages" }).getByRole("link", { name }).click();
-
-/** @param {string} presented */
-async function signIn(presented) {
-  await page.getByLabel("API key").fill(presented);
-  await press("Continue");
-}
-
-before(async () => {
-  for await (const line of createInterface(up.stdout)) {
-    [, base = "", key = ""] = /Console: +(\S+)\/#key=(\S+)/.exec(line) ?? [];
-    if (base) {
-      up.stdout.resume();
-      return;
-    }
-  }
-  assert.fail("tpay up ended without printing the console's address");
-});
-
-after(async () => {
-  await browser.close();
-  if (up.kill()) {
-    await once(up, "exit");
-  }
-  rmSync(folder, { recursive: true });
-  assert.deepEqual(faults, []);
-});
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { backOfficeTests, plantBreaks } from "./back-office.js";
+import { MARKUP, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
 
 test("signing in takes a valid key, and so do the sandbox's controls", async () => {
   assert.equal((await fetch(`${base}/v1/sandbox`, { method: "PUT", body: '{"kill": "n2"}' })).status, 401);
@@ -88,7 +16,14 @@ test("signing in takes a valid key, and so do the sandbox's controls", async () 
   await see("Debits equal credits");
 });
 
+test("one error at a quiet gateway is no alarm", async () => {
+  await sell("stray", { payment_method: "tok_error" });
+  await see("A stray call failed");
+  assert.equal(await page.getByText(/degraded/i).count(), 0);
+});
+
 test("take a payment, refund some of it and pay the seller out", async () => {
+  await plantBreaks();
   await open("Sandbox");
   await press("Make a checkout");
   await press("Pay");
@@ -108,15 +43,6 @@ test("take a payment, refund some of it and pay the seller out", async () => {
   await open("Ledger");
   await see("Balanced");
 });
-
-/** @param {string} id */
-const sell = (id) =>
-  api("PUT", `/v1/checkouts/${id}?wait=60`, {
-    shopper: "u",
-    currency: "USD",
-    payment_method: "tok",
-    legs: [{ seller: id, amount: 1000 }],
-  });
 
 test("release a seller's pending funds, find a debt and export the journal", async () => {
   const legs = [{ seller: "courier", amount: 1000, payable_on_release: true }];
@@ -242,6 +168,8 @@ test("pass a 3-D Secure challenge, and come back to the checkout", async () => {
   await see("2 entries posted to the ledger");
 });
 
+backOfficeTests();
+
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");
   await press("Kill");
@@ -253,11 +181,11 @@ test("kill a node and watch it come back", async () => {
 test("a read-only key sees every page and is offered no action", async () => {
   await press("Sign out");
   await signIn((await api("POST", "/v1/keys", { name: "viewer", scope: "read-only" })).key);
-  for (const name of ["Overview", "Checkouts", "Sellers", "Reconciliation", "Cluster", "Payouts"]) {
+  for (const name of ["Overview", "Checkouts", "Sellers", "Chargebacks", "Reconciliation", "Cluster", "Payouts"]) {
     await open(name);
     await page.getByRole("heading", { name, level: 1 }).waitFor();
   }
-  assert.equal(await page.getByRole("button", { name: "Start a run" }).count(), 0);
+  assert.equal(await page.getByRole("button", { name: /Start a run|Hold/ }).count(), 0);
 });
 
 test("a support key finds an order by its shopper, and gives back all of it", async () => {
@@ -277,4 +205,18 @@ test("a support key finds an order by its shopper, and gives back all of it", as
   await page.getByRole("row").filter({ hasText: "never came" }).filter({ hasText: "desk" }).waitFor();
   assert.equal(await page.getByText("tok_hidden").count(), 0);
   assert.equal(await page.getByRole("link", { name: "Ledger" }).count(), 0);
+});
+
+test("the map stays when two of three nodes are dead, and when the third falls silent", async () => {
+  await press("Sign out");
+  await signIn(key);
+  await api("PUT", "/v1/sandbox", { kill: "n2" });
+  await api("PUT", "/v1/sandbox", { kill: "n3" });
+  await open("Cluster");
+  await see("The directory isn't answering");
+  await page.getByRole("link", { name: "n2: down" }).waitFor();
+  await page.route("**/v1/cluster", (route) => route.abort());
+  await visit("cluster?node=n1");
+  await see("This is the map of");
+  await page.getByRole("link", { name: "n3: down" }).waitFor();
 });

@@ -1,9 +1,9 @@
 // Everything that moves money.
 
-/** @import { Amount, Break, Checkout, Leg, Transfer } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Tally, Transfer } from "./types.js" */
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
-import { minorUnits, money, words } from "./format.js";
+import { minorUnits, money, plural, words } from "./format.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { leftOf } from "./refunded.js";
@@ -32,9 +32,8 @@ function doubtAbout(once) {
 async function outcome(noun, { amount, currency, status, reason = "" }, left) {
   if (status === "failed") {
     const tooMuch = ["exceeds_captured", "insufficient_funds"].includes(reason);
-    throw new Error(
-      `nothing was paid: ${tooMuch ? `only ${money(await left(), currency)} is left` : words(reason).toLowerCase()}`,
-    );
+    const why = reason === "held" ? "this seller's payouts are held" : words(reason).toLowerCase();
+    throw new Error(`nothing was paid: ${tooMuch ? `only ${money(await left(), currency)} is left` : why}`);
   }
   return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
 }
@@ -48,7 +47,7 @@ export function refund({ id, legs, currency }) {
     "seller",
     legs
       .filter((leg) => leg.status === "captured")
-      .map((leg) => [leg.seller, `${leg.seller} (${money(leftOf(leg), currency)} left)`]),
+      .map((leg) => [leg.seller, `${money(leftOf(leg), currency)} left · ${leg.seller}`]),
     typed?.seller,
   );
   ask(
@@ -141,6 +140,7 @@ export function payOut(seller, currency, payable) {
   );
 }
 
+/** Asks for the terms, and then shows what they come to. */
 export function startRun() {
   const once = new Once("run", "", (id) => url`/v1/payout-runs/${id}`);
   const typed = once.doubt()?.typed;
@@ -148,7 +148,7 @@ export function startRun() {
     {
       title: "Start a payout run",
       lead: "Every seller whose payable balance is above the minimum is paid all of it, unless their payouts are held.",
-      verb: "Pay all sellers",
+      verb: "See the total",
       fields: [
         doubtAbout(once),
         input("Currency", "currency", typed?.currency ?? "USD"),
@@ -156,34 +156,34 @@ export function startRun() {
       ],
     },
     async (field) => {
-      const [currency, minimum] = [field("currency"), field("minimum")];
-      /** @type {{id: string}} */
-      const { id } = await once.send({ currency, minimum }, { currency, minimum: minorUnits(minimum, currency) });
-      return `The run ${id} has started.`;
-    },
-  );
-}
-
-/** @param {Break} open */
-export function resolve({ id, seller }) {
-  /** @type {[string, string][]} */
-  const bearers = [["write_off", "The platform (write it off)"]];
-  if (seller) {
-    bearers.push(["seller", `The seller ${seller}`]);
-  }
-  ask(
-    {
-      title: `Resolve break ${id}`,
-      lead: "A new entry moves the difference out of the suspense account.",
-      verb: "Resolve",
-      fields: [choice("Whose difference is it?", "resolution", bearers), input("Reason", "note")],
-    },
-    async (field) => {
-      await call("POST", url`/v1/reconciliation/breaks/${id}/resolve`, {
-        resolution: field("resolution"),
-        note: field("note"),
-      });
-      return `The break ${id} is resolved.`;
+      const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
+      const terms = { currency, minimum: minorUnits(minimum, currency, 0) };
+      /** @type {{due: Tally, held: Tally}} */
+      const { due, held } = await get(
+        url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}`,
+      );
+      ask(
+        {
+          title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}`,
+          lead: `That is what the balances above ${money(terms.minimum, currency)} come to now. The run pays each as it finds it, and a payout can't be undone.`,
+          verb: "Pay all sellers",
+          fields: [
+            doubtAbout(once),
+            held.count > 0 &&
+              notice(
+                "warn",
+                `${money(held.amount, currency)} stays unpaid`,
+                `The payouts of ${plural(held.count, "seller")} are held.`,
+              ),
+          ],
+        },
+        async () => {
+          /** @type {{id: string}} */
+          const { id } = await once.send({ currency, minimum }, terms);
+          location.hash = url`#/payouts/${id}`;
+          return `The run ${id} has started.`;
+        },
+      );
     },
   );
 }

@@ -67,6 +67,12 @@ function copyAttributes(shown, wanted) {
   HANDLERS.forEach((name) => Reflect.set(shown, name, Reflect.get(wanted, name)));
 }
 
+/** The fields of the form that an element is in. @type {(element: EventTarget | null) => (name: string) => string} */
+export function fieldsAround(element) {
+  const data = new FormData(/** @type {Element} */ (element).closest("form") ?? undefined);
+  return (name) => String(data.get(name) ?? "").trim();
+}
+
 /**
  * A form whose fields go to a function.
  *
@@ -78,8 +84,7 @@ export function form(classes, submit, ...children) {
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    const data = new FormData(/** @type {HTMLFormElement} */ (event.target));
-    submit((name) => String(data.get(name) ?? "").trim());
+    submit(fieldsAround(event.target));
   };
   return h(`form.${classes}`, { onsubmit }, ...children);
 }

@@ -21,13 +21,19 @@ export function money(amount, currency, signed = false) {
   }).format(/** @type {`${number}`} */ (`${amount}E-${digits}`));
 }
 
-/** Turns `12.50` into minor units. @type {(text: string, currency: string) => number} */
-export function minorUnits(text, currency) {
+/** The code to show beside an amount, unless `money` already spells it out. @param {string} currency */
+export const codeOf = (currency) => (money(0, currency).includes(currency) ? "" : currency);
+
+/** Turns `12.50` into minor units. @type {(text: string, currency: string, least?: number) => number} */
+export function minorUnits(text, currency, least = 1) {
   const digits = digitsOf(currency);
   const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
   const amount = Number(whole + fraction.padEnd(digits, "0"));
   if (whole === undefined || fraction.length > digits || amount > MAX_AMOUNT) {
     throw new Error(`write the amount like ${(1250).toFixed(digits)}, with no separators and at most 12 digits`);
+  }
+  if (amount < least) {
+    throw new Error(`the amount must be at least ${money(least, currency)}`);
   }
   return amount;
 }

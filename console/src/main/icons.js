@@ -7,6 +7,7 @@ const PATHS = {
     "M3 3.5h10A1.5 1.5 0 0 1 14.5 5v6a1.5 1.5 0 0 1-1.5 1.5H3A1.5 1.5 0 0 1 1.5 11V5A1.5 1.5 0 0 1 3 3.5zM1.5 6.5h13M4 10h2",
   sellers: "M2 6.5l1.2-4h9.6l1.2 4zM3 6.5v7h10v-7M6.5 13.5v-4h3v4",
   payouts: "M2.5 10v3.5h11V10M8 10.5v-8M5 5.5l3-3 3 3",
+  chargebacks: "M6 3 2.5 6.5 6 10M2.5 6.5H10a3.25 3.25 0 0 1 0 6.5H8",
   ledger: "M3 2h10v12H3zM6 2v12M8.5 5.5h2M8.5 8h2",
   reconciliation: "M2.5 5h11L11 2.5M13.5 11h-11L5 13.5",
   cluster: "M2 2h5v5H2zM9 2h5v5H9zM2 9h5v5H2zM9 9h5v5H9z",

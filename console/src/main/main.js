@@ -8,6 +8,7 @@ import { CHANGED } from "./dialog.js";
 import { form, h, patch } from "./dom.js";
 import { sentence, words } from "./format.js";
 import { icon } from "./icons.js";
+import { chargebacksPage } from "./pages/chargebacks.js";
 import { checkoutPage } from "./pages/checkout.js";
 import { checkoutsPage } from "./pages/checkouts.js";
 import { clusterPage } from "./pages/cluster.js";
@@ -15,6 +16,7 @@ import { ledgerPage } from "./pages/ledger.js";
 import { overviewPage } from "./pages/overview.js";
 import { payoutsPage } from "./pages/payouts.js";
 import { reconciliationPage } from "./pages/reconciliation.js";
+import { runPage } from "./pages/run.js";
 import { sandboxPage } from "./pages/sandbox.js";
 import { sellerPage, sellersPage } from "./pages/sellers.js";
 import { button, empty, notice } from "./parts.js";
@@ -33,7 +35,8 @@ const allPages = [
   { name: "overview", everyMs: 1000, show: overviewPage },
   { name: "checkouts", everyMs: 2000, show: (place) => (place.id ? checkoutPage(place) : checkoutsPage(place)) },
   { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage(place)) },
-  { name: "payouts", everyMs: 3000, show: payoutsPage },
+  { name: "payouts", everyMs: 3000, show: (place) => (place.id ? runPage(place) : payoutsPage(place)) },
+  { name: "chargebacks", everyMs: 5000, show: chargebacksPage },
   { name: "ledger", everyMs: 3000, show: ledgerPage },
   { name: "reconciliation", everyMs: 5000, show: reconciliationPage },
   { name: "cluster", everyMs: 2000, show: clusterPage },

@@ -2,15 +2,15 @@
 
 /** @import { Child } from "./dom.js" */
 /** @import { Amount, Paged, Tone } from "./types.js" */
-import { url } from "./api.js";
+import { search, url } from "./api.js";
 import { h } from "./dom.js";
-import { money, words } from "./format.js";
+import { codeOf, money, words } from "./format.js";
 import { icon } from "./icons.js";
 
 /** @type {Record<Tone, string>} The API's states, by how they are shown. */
 const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
-  warn: "degraded unknown open compensating returned catching_up waiting_for_peers loading",
+  warn: "held degraded unknown open compensating returned catching_up waiting_for_peers loading",
   bad: "declined failed down no_leader unbalanced halted",
   busy: "pending requires_action capturing authorized running canceling draining moving",
   plain: "",
@@ -31,15 +31,19 @@ export const quiet = (text) => h("span.quiet", {}, text);
 export const code = (text) => h("code", {}, text);
 
 /** @type {(amount: Amount, currency: string) => Element} */
-export const sum = (amount, currency) => h("span", {}, h("strong", {}, money(amount, currency)), " ", quiet(currency));
+export const sum = (amount, currency) =>
+  h("span", {}, h("strong", {}, money(amount, currency)), " ", quiet(codeOf(currency)));
+
+/** An id that leads nowhere. @param {string} id */
+export const name = (id) => h("span.name", {}, id);
 
 /** @param {string} id */
 export const checkoutLink = (id) => h("a.id", { href: url`#/checkouts/${id}` }, id);
 
-/** @param {string} id */
-export const sellerLink = (id) => h("a.id", { href: url`#/sellers/${id}` }, id);
+/** @type {(id: string, currency?: string) => Element} */
+export const sellerLink = (id, currency) => h("a.id", { href: url`#/sellers/${id}` + search({ currency }) }, id);
 
-/** @type {(label: string, onclick: () => unknown, kind?: string, disabled?: boolean) => Element} */
+/** @type {(label: string, onclick: (event: Event) => unknown, kind?: string, disabled?: boolean) => Element} */
 export const button = (label, onclick, kind = "", disabled = false) =>
   h(`button.button.${kind}`, { type: "button", onclick, disabled }, label);
 
@@ -99,7 +103,7 @@ export function table(rows, columns, ifEmpty) {
     h(
       "tr",
       {},
-      columns.map(([, cell, kind = ""]) => h(`td.${kind}`, {}, cell(row))),
+      columns.map(([title, cell, kind = ""]) => h(`td.${kind}`, { "data-title": title }, cell(row) || null)),
     ),
   );
   return h("div.table", {}, h("table", {}, h("thead", {}, h("tr", {}, titles)), h("tbody", {}, lines)));
@@ -113,8 +117,8 @@ export function here(changes) {
   return `${path}?${parameters}`;
 }
 
-/** @type {(page: Paged, query: URLSearchParams, summary?: string) => Element} */
-export const pager = (page, query, summary) =>
+/** @type {(page: Paged, query: URLSearchParams, summary?: string, cursor?: string) => Element} */
+export const pager = (page, query, summary, cursor = "after") =>
   h(
     "footer.pager",
     {},
@@ -122,7 +126,7 @@ export const pager = (page, query, summary) =>
     h(
       "div.actions",
       {},
-      query.has("after") && h("a.button", { href: here({ after: "" }) }, "First page"),
-      page.more && h("a.button", { href: here({ after: page.next ?? "" }) }, "Next page"),
+      query.has(cursor) && h("a.button", { href: here({ [cursor]: "" }) }, "First page"),
+      page.next && h("a.button", { href: here({ [cursor]: page.next }) }, "Next page"),
     ),
   );

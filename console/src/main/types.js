@@ -2,7 +2,7 @@
 
 /** @typedef {number | bigint} Amount Minor units. Totals may be too large for a number. */
 /** @typedef {"good" | "warn" | "bad" | "busy" | "plain"} Tone */
-/** @typedef {{more: boolean, next?: string}} Paged */
+/** @typedef {{more?: boolean, next?: string}} Paged */
 
 /**
  * @typedef {object} Place Where in the console the user is.
@@ -60,9 +60,9 @@
  * @property {{cause: string, detail: string, for_ms: number, open_calls: number}} [waiting]
  */
 
-/** @typedef {{checkouts: Checkout[], total?: number, silent_shards: number}} CheckoutList */
+/** @typedef {Paged & {checkouts: Checkout[], total?: number, silent_shards: number}} CheckoutList */
 /** @typedef {{type: string, id: string, checkout?: string, seller?: string, currency: string, amount: number, waiting: {cause: string, for_ms: number}}} StuckTransfer */
-/** @typedef {{transfers: StuckTransfer[], total: number, silent_shards: number}} TransferList */
+/** @typedef {Paged & {transfers: StuckTransfer[], total: number, silent_shards: number}} TransferList */
 /** @typedef {{activity: string, requests: number, outcome_unknown: boolean, last_result?: string, next_in_ms?: number}} Progress */
 
 /**
@@ -100,10 +100,10 @@
 /** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
 /** @typedef {Paged & {total_entries: number, opening: Balance, closing: Balance, entries: StatementLine[]}} Statement */
 /** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, created_at: string}} Transfer */
-/** @typedef {{id: string, status: string, reason: string, key: string, created_at: string}} Hold */
+/** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
 /** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
-/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, paid?: Tally, declined?: Tally, held?: Tally}} Run */
+/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, finished_at?: string, on_hold?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
 /** @typedef {Terms & {every_s: number, next_at?: string}} Schedule */
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */
@@ -133,11 +133,17 @@
  * @property {string} found_at
  * @property {string} [resolution]
  * @property {string} [note]
+ * @property {string} [key]
+ * @property {string} [resolved_at]
+ * @property {string} [detail]
+ * @property {{currency: string, amount: number}[]} surplus
  */
+
+/** @typedef {{type: string, gateway_operation: string, checkout?: string, seller?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
 
 /** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean}} Member */
 /** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
-/** @typedef {{nodes: Member[], shards: Shard[]}} Cluster */
+/** @typedef {{from_directory: boolean, nodes: Member[], shards: Shard[]}} Cluster */
 /** @typedef {{traffic_per_s: number, weather: string, nodes: string[], stopped_nodes: string[]}} Sandbox */
 
 export {};

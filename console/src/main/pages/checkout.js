@@ -4,9 +4,9 @@ import { may, refund, refundAll, signal } from "../actions.js";
 import { Problem, call, get, session, url } from "../api.js";
 import { perform } from "../dialog.js";
 import { h } from "../dom.js";
-import { duration, money, sentence, time, words } from "../format.js";
+import { codeOf, duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
-import { badge, button, code, facts, heading, notice, quiet, section, sellerLink, table } from "../parts.js";
+import { badge, button, code, facts, heading, name, notice, quiet, section, sellerLink, table } from "../parts.js";
 import { leftOf, waitingOf } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
@@ -89,16 +89,22 @@ function legs(checkout, refunds) {
 
 /** @param {Entry[]} entries */
 function postings(entries) {
-  /** @type {(entry: Entry, side: "debit" | "credit") => Element[]} */
-  const amounts = (entry, side) =>
-    entry.postings.map((each) => h("div.posting", {}, each[side] > 0 && money(each[side], entry.currency)));
+  /** @param {Entry} entry */
+  const lines = ({ postings, currency }) =>
+    postings.map(({ account, debit, credit }) =>
+      h(
+        "div.posting",
+        {},
+        code(account),
+        h("span.number", {}, money(debit || credit, currency)),
+        quiet(debit ? "debit" : "credit"),
+      ),
+    );
   return table(
     entries,
     [
-      ["Entry", (entry) => [h("strong", {}, words(entry.kind)), h("div.quiet", {}, entry.refund ?? entry.id)]],
-      ["Account", (entry) => entry.postings.map((each) => h("div.posting", {}, code(each.account))), "wide"],
-      ["Debit", (entry) => amounts(entry, "debit"), "number"],
-      ["Credit", (entry) => amounts(entry, "credit"), "number"],
+      ["Entry", (entry) => [h("strong", {}, words(entry.kind)), h("div.quiet", {}, name(entry.refund ?? entry.id))]],
+      ["Postings", lines, "wide"],
     ],
     h("p", {}, quiet("None. A seller is credited only once the sale is certain.")),
   );
@@ -150,28 +156,17 @@ export async function checkoutPage({ id, query }) {
   return [
     h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
     heading(
-      [money(checkout.total, checkout.currency), quiet(checkout.currency), badge(checkout.status)],
+      [money(checkout.total, checkout.currency), quiet(codeOf(checkout.currency)), badge(checkout.status)],
       code(checkout.id),
       actions(checkout),
     ),
     h("div", {}, why(checkout), waitingRefunds(checkout, list.refunds)),
+    section("Legs", null, legs(checkout, list.refunds)),
+    h("div", {}, refundsSection(checkout, list), funds),
     h(
       "div.columns",
       {},
-      h(
-        "div",
-        {},
-        section("Timeline", null, timeline(checkout, entries)),
-        section("Legs", null, legs(checkout, list.refunds)),
-        refundsSection(checkout, list),
-        funds,
-        seesLedger &&
-          section(
-            "Ledger entries",
-            null,
-            failure ? notice("warn", "The entries can't be read now", sentence(failure)) : postings(entries),
-          ),
-      ),
+      section("Timeline", null, timeline(checkout, entries)),
       section(
         "Details",
         null,
@@ -188,5 +183,11 @@ export async function checkoutPage({ id, query }) {
         }),
       ),
     ),
+    seesLedger &&
+      section(
+        "Ledger entries",
+        null,
+        failure ? notice("warn", "The entries can't be read now", sentence(failure)) : postings(entries),
+      ),
   ];
 }

@@ -1,5 +1,5 @@
 /** @import { Checkout, CheckoutList, Place, TransferList } from "../types.js" */
-import { get, session, url } from "../api.js";
+import { get, search, session } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, plural, time, words } from "../format.js";
 import {
@@ -8,7 +8,9 @@ import {
   empty,
   heading,
   here,
+  name,
   notice,
+  pager,
   quiet,
   section,
   sellerLink,
@@ -49,7 +51,7 @@ const recentTable = ({ checkouts }) =>
       ["Amount", total, "number"],
       ["Status", (each) => badge(each.status)],
       ["Checkout", (each) => [checkoutLink(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
-      ["Shopper", (each) => each.shopper],
+      ["Shopper", (each) => name(each.shopper)],
       ["Sellers", (each) => count(each.legs.length), "number"],
       ["Took", took, "number"],
       ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
@@ -75,8 +77,8 @@ const stuckTable = ({ checkouts }, forS) =>
     empty("No checkout is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
   );
 
-/** @param {TransferList} list */
-const transferSection = ({ transfers, total, silent_shards }) =>
+/** @type {(list: TransferList, query: URLSearchParams) => Element} */
+const transferSection = ({ transfers, total, silent_shards, next }, query) =>
   section(
     "Refunds and payouts",
     total > 0 && quiet(`Showing ${count(transfers.length)} of ${count(total)}`),
@@ -86,13 +88,14 @@ const transferSection = ({ transfers, total, silent_shards }) =>
       transfers,
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
-        ["Payment", (each) => `${words(each.type)} ${each.id}`],
+        ["Payment", (each) => name(`${words(each.type)} ${each.id}`)],
         ["Of", (each) => (each.checkout ? checkoutLink(each.checkout) : sellerLink(each.seller ?? ""))],
         ["Why", (each) => CAUSES[each.waiting.cause], "wide"],
         ["Waiting for", (each) => duration(each.waiting.for_ms), "number"],
       ],
       empty("No refund or payout is stuck", "None has been waiting for this long."),
     ),
+    pager({ next }, query, "", "transfers_after"),
   );
 
 /** @param {Place} place */
@@ -105,11 +108,21 @@ export async function checkoutsPage({ query }) {
   const forS = query.get("for_s") ?? "10";
   /** @type {[CheckoutList, TransferList | false]} */
   const [list, transfers] = await Promise.all([
-    get(showsStuck ? url`/v1/stuck-checkouts?for_s=${forS}` : "/v1/recent-checkouts?limit=25"),
-    showsStuck && session.scope !== "support" && get(url`/v1/stuck-transfers?for_s=${forS}`),
+    get(
+      showsStuck
+        ? `/v1/stuck-checkouts${search({ for_s: forS, after: query.get("after") })}`
+        : "/v1/recent-checkouts?limit=25",
+    ),
+    showsStuck &&
+      session.scope !== "support" &&
+      get(`/v1/stuck-transfers${search({ for_s: forS, after: query.get("transfers_after") })}`),
   ]);
   const ages = Object.entries(AGES).map(([label, seconds]) =>
-    h("a.chip", { href: here({ for_s: seconds }), "aria-current": seconds === forS && "true" }, label),
+    h(
+      "a.chip",
+      { href: here({ for_s: seconds, after: "", transfers_after: "" }), "aria-current": seconds === forS && "true" },
+      label,
+    ),
   );
   const shown = list.checkouts.length;
   return [
@@ -132,6 +145,7 @@ export async function checkoutsPage({ query }) {
         shown > 0 && quiet(`Showing ${count(shown)} of ${count(list.total ?? 0)}`),
       ),
     showsStuck ? stuckTable(list, forS) : recentTable(list),
-    transfers && transferSection(transfers),
+    pager(list, query),
+    transfers && transferSection(transfers, query),
   ];
 }

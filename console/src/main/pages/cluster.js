@@ -1,10 +1,10 @@
 // The map: a square for each node and shard, so that thousands fit on a screen, and a list of those in trouble.
 
 /** @import { Cluster, Member, Place, Shard, Tone } from "../types.js" */
-import { get, url } from "../api.js";
+import { Problem, get, url } from "../api.js";
 import { h } from "../dom.js";
-import { count, plural, words } from "../format.js";
-import { badge, code, figure, heading, quiet, section, table } from "../parts.js";
+import { count, plural, sentence, time, words } from "../format.js";
+import { badge, code, figure, heading, notice, quiet, section, table } from "../parts.js";
 
 /** @typedef {{name: string, label: string, href: string, state: string, tone: Tone}} Spot */
 
@@ -136,10 +136,32 @@ function tally(label, spots, tone, note) {
   return figure(label, count(found), note, found ? tone : "plain");
 }
 
+/** @type {{cluster: Cluster, at: string} | undefined} */
+let lastKnown;
+
+/** The map matters most when it is hardest to get. @returns {Promise<Cluster & {caveat: Element | false}>} */
+async function readCluster() {
+  try {
+    /** @type {Cluster} */
+    const cluster = await get("/v1/cluster");
+    lastKnown = { cluster, at: new Date().toISOString() };
+    const detail =
+      "This is the last placement that this node knows, with what the nodes that answer say of themselves.";
+    return { ...cluster, caveat: !cluster.from_directory && notice("bad", "The directory isn't answering", detail) };
+  } catch (failure) {
+    if (!lastKnown || (failure instanceof Problem && failure.status === 401)) {
+      throw failure;
+    }
+    return {
+      ...lastKnown.cluster,
+      caveat: notice("bad", `This is the map of ${time(lastKnown.at)} UTC`, sentence(failure)),
+    };
+  }
+}
+
 /** @param {Place} place */
 export async function clusterPage({ query }) {
-  /** @type {Cluster} */
-  const { nodes, shards } = await get("/v1/cluster");
+  const { nodes, shards, caveat } = await readCluster();
   const byNode = shardsByNode(shards);
   /** @param {Member} node */
   const hosted = (node) => byNode.get(node.name) ?? [];
@@ -162,6 +184,7 @@ export async function clusterPage({ query }) {
       picked ? `Showing ${picked}.` : "Choose a node to see its shards, or a shard to see its nodes.",
       picked && h("a.button", { href: "#/cluster" }, "Show all"),
     ),
+    h("div", {}, caveat),
     h(
       "div.figures",
       {},

@@ -35,7 +35,7 @@ function trialBalance({ currency, debits, credits, accounts }) {
       [...accounts.filter((each) => each.debits > 0 || each.credits > 0), total],
       [
         ["Account", (row) => (row === total ? h("strong", {}, "All accounts") : MEANINGS[row.account])],
-        ["Name", (row) => quiet(code(row.account)), "wide"],
+        ["Name", (row) => row.account && quiet(code(row.account)), "wide"],
         ["Debits", amount("debits"), "number"],
         ["Credits", amount("credits"), "number"],
         ["Balance", amount("balance"), "number"],
@@ -52,13 +52,13 @@ function exportJournal(day) {
   ask(
     {
       title: "Export the journal",
-      lead: "Every entry of these UTC days as CSV, with a row for each posting.",
+      lead: "Every entry of these UTC days as CSV, with a row for each posting. Amounts are in minor units, such as cents.",
       verb: "Download CSV",
       fields: [date("First day", "from"), date("Last day", "to")],
     },
     async (field) => {
       const [from, to] = [field("from"), field("to")];
-      await downloadCsv("/v1/journal", { from, to }, `journal-${from}-${to}.csv`);
+      await downloadCsv("/v1/journal", { from, to }, `journal-${from}-to-${to}-minor-units.csv`);
       return "The journal is downloaded.";
     },
   );

@@ -1,5 +1,5 @@
 /** @import { Overview } from "../types.js" */
-import { session } from "../api.js";
+import { get, session } from "../api.js";
 import { chart } from "../chart.js";
 import { h } from "../dom.js";
 import { capital, clock, count, duration, plural, rate, words } from "../format.js";
@@ -8,6 +8,49 @@ import { takePulse } from "../pulse.js";
 
 const SLOW_OUTBOX_MS = 5000;
 const NAMES_SHOWN = 5;
+
+/** Counting the stuck goes through every open call, so it is done less often than the rest, and never waited for. */
+const STUCK_EVERY_MS = 4000;
+
+const stuck = { checkouts: 0, transfers: 0, askedAtMs: -Infinity };
+
+function countStuck() {
+  if (performance.now() - stuck.askedAtMs > STUCK_EVERY_MS) {
+    stuck.askedAtMs = performance.now();
+    for (const kind of /** @type {const} */ (["checkouts", "transfers"])) {
+      get(`/v1/stuck-${kind}?limit=1`).then(
+        (list) => (stuck[kind] = /** @type {{total: number}} */ (list).total),
+        () => {},
+      );
+    }
+  }
+}
+
+function stuckNotice() {
+  const { checkouts, transfers } = stuck;
+  const counts = [
+    checkouts > 0 && plural(checkouts, "checkout"),
+    transfers > 0 && (transfers === 1 ? "1 refund or payout" : `${count(transfers)} refunds or payouts`),
+  ];
+  return (
+    checkouts + transfers > 0 &&
+    notice(
+      "warn",
+      `${counts.filter(Boolean).join(" and ")} ${checkouts + transfers === 1 ? "is" : "are"} stuck`,
+      "Each has waited for more than 10 s, and goes on by itself once it is answered.",
+      link("#/checkouts?show=stuck", "See why"),
+    )
+  );
+}
+
+/** @param {Overview["gateway"]} gateway */
+function gatewayNote({ health, calls_per_s, failed_per_s, open_calls }) {
+  if (calls_per_s === 0) {
+    return open_calls ? `${plural(open_calls, "call")} unanswered` : "No calls lately";
+  }
+  const failing = (100 * failed_per_s) / calls_per_s;
+  return health === "healthy" && failing > 2 ? "A stray call failed" : `${rate(failing)}% of calls fail`;
+}
 
 /** @type {(href: string, label: string) => Element} */
 const link = (href, label) => h("a.button", { href }, label);
@@ -48,7 +91,6 @@ export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) 
 /** @param {Overview} now */
 function figures({ books, checkouts, cluster, gateway, outbox, unknown_outcomes: unknown }) {
   const answering = cluster.nodes - cluster.silent_nodes.length;
-  const failing = gateway.calls_per_s ? (100 * gateway.failed_per_s) / gateway.calls_per_s : 0;
   const bookNotes = {
     balanced: "Debits equal credits",
     unbalanced: "Debits and credits differ",
@@ -58,8 +100,13 @@ function figures({ books, checkouts, cluster, gateway, outbox, unknown_outcomes:
     "div.figures",
     {},
     figure("Books", words(books), bookNotes[books], toneOf(books)),
-    figure("Card gateway", words(gateway.health), `${rate(failing)}% of calls fail`, toneOf(gateway.health)),
-    figure("Open checkouts", count(checkouts.open), plural(gateway.open_calls, "open call")),
+    figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
+    figure(
+      "Open checkouts",
+      count(checkouts.open),
+      `${count(stuck.checkouts)} stuck`,
+      stuck.checkouts ? "warn" : "plain",
+    ),
     figure(
       "Unknown outcomes",
       count(unknown.count),
@@ -131,6 +178,7 @@ const charts = () =>
   );
 
 export async function overviewPage() {
+  countStuck();
   const now = await takePulse();
   const { refusals } = now.requests;
   const idle = session.sandbox && now.checkouts.accepted_per_s + now.checkouts.open + refusals.length === 0;
@@ -144,6 +192,7 @@ export async function overviewPage() {
       "div",
       {},
       warnings(now),
+      stuckNotice(),
       idle &&
         notice(
           "busy",

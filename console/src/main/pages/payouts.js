@@ -1,29 +1,36 @@
-/** @import { Hold, Paged, Place, Run, Schedule } from "../types.js" */
+/** @import { Paged, Place, Run, Schedule } from "../types.js" */
 import { may, startRun } from "../actions.js";
 import { get, search, url } from "../api.js";
 import { h } from "../dom.js";
-import { count, duration, money, time } from "../format.js";
+import { count, duration, plural, time } from "../format.js";
+import { holdButton, holdNotices, readHolds } from "../holds.js";
 import { badge, button, code, empty, heading, notice, pager, quiet, section, sum, table } from "../parts.js";
-
-/** @type {(holds: Hold[], title: string) => Element[]} */
-export const holdNotices = (holds, title) =>
-  holds
-    .filter((hold) => hold.status === "active")
-    .map((hold) => notice("warn", title, `${hold.reason} (hold ${hold.id}, by the key ${hold.key})`));
+import { readPaused, whyWaiting } from "./run.js";
 
 /** A list leaves out the progress of an open run. @type {(run: Run) => Promise<Run>} */
 const withProgress = async (run) => (run.paid ? run : get(url`/v1/payout-runs/${run.id}`));
 
-/** @param {Run[]} runs */
-const runTable = (runs) =>
+/** @type {(runs: Run[], paused: boolean) => Element} */
+const runTable = (runs, paused) =>
   table(
     runs,
     [
-      ["Paid", (run) => sum(run.paid?.amount ?? 0, run.currency), "number"],
+      [
+        "Paid",
+        (run) => [sum(run.paid?.amount ?? 0, run.currency), h("div.quiet", {}, plural(run.paid?.count ?? 0, "seller"))],
+        "number",
+      ],
       ["Status", (run) => badge(run.status)],
-      ["Run", (run) => code(run.id), "wide"],
-      ["Examined", (run) => h("progress", { max: run.accounts || 1, value: run.accounts ? run.examined : 1 })],
-      ["Sellers paid", (run) => count(run.paid?.count ?? 0), "number"],
+      [
+        "Run",
+        (run) =>
+          [
+            h("a.id", { href: url`#/payouts/${run.id}` }, run.id),
+            whyWaiting(run, paused).map((reason) => h("div.quiet", {}, reason)),
+          ].flat(),
+        "wide",
+      ],
+      ["Pending", (run) => count(run.pending?.count ?? 0), "number"],
       ["Declined", (run) => count(run.declined?.count ?? 0), "number"],
       ["Held", (run) => count(run.held?.count ?? 0), "number"],
       ["Started (UTC)", (run) => quiet(time(run.created_at)), "number"],
@@ -41,7 +48,7 @@ const scheduleTable = (schedules) =>
     [
       ["Schedule", (each) => code(each.id)],
       ["Status", (each) => badge(each.status), "wide"],
-      ["Minimum", (each) => `${money(each.minimum, each.currency)} ${each.currency}`, "number"],
+      ["Minimum", (each) => sum(each.minimum, each.currency), "number"],
       ["Every", (each) => duration(each.every_s * 1000), "number"],
       ["Next run (UTC)", (each) => each.next_at && quiet(time(each.next_at)), "number"],
     ],
@@ -50,21 +57,27 @@ const scheduleTable = (schedules) =>
 
 /** @param {Place} place */
 export async function payoutsPage({ query }) {
-  /** @type {[Promise<Paged & {runs: Run[]}>, Promise<{schedules: Schedule[]}>, Promise<{holds: Hold[]}>]} */
+  /** @type {[Promise<Paged & {runs: Run[]}>, Promise<{schedules: Schedule[]}>]} */
   const reads = [
     get(`/v1/payout-runs${search({ limit: "20", after: query.get("after") })}`),
     get("/v1/payout-schedules"),
-    get("/v1/payout-holds"),
   ];
-  const [page, { schedules }, { holds }] = await Promise.all(reads);
+  const [page, { schedules }, holds, paused] = await Promise.all([...reads, readHolds(), readPaused()]);
   return [
     heading(
       "Payouts",
       "Runs that pay all sellers at once.",
+      holdButton(),
       may("finance") && button("Start a run", startRun, "primary"),
     ),
-    h("div", {}, holdNotices(holds, "All payouts are held")),
-    section("Runs", null, runTable(await Promise.all(page.runs.map(withProgress))), pager(page, query)),
+    h(
+      "div",
+      {},
+      holdNotices(holds),
+      paused &&
+        notice("warn", "New payouts are paused", ["An operator ends that with ", code("tpay resume payouts"), "."]),
+    ),
+    section("Runs", null, runTable(await Promise.all(page.runs.map(withProgress)), paused), pager(page, query)),
     section("Schedules", null, scheduleTable(schedules)),
   ];
 }

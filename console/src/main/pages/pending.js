@@ -84,7 +84,7 @@ export async function debts(query) {
     table(
       page.debts,
       [
-        ["Seller", (debt) => sellerLink(debt.seller), "wide"],
+        ["Seller", (debt) => sellerLink(debt.seller, debt.currency), "wide"],
         ["Owes", (debt) => sum(debt.owed, debt.currency), "number"],
         ["Pending", (debt) => money(debt.pending, debt.currency), "number"],
       ],

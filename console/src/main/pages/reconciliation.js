@@ -1,77 +1,26 @@
 /** @import { Break, Paged, Place, Reconciliation } from "../types.js" */
-import { may, resolve } from "../actions.js";
 import { get, search } from "../api.js";
 import { h } from "../dom.js";
-import { capital, count, duration, money, time, words } from "../format.js";
-import {
-  badge,
-  button,
-  checkoutLink,
-  code,
-  empty,
-  figure,
-  heading,
-  notice,
-  pager,
-  quiet,
-  section,
-  sellerLink,
-  table,
-  tabs,
-} from "../parts.js";
+import { capital, count, duration, money } from "../format.js";
+import { figure, heading, notice, pager, quiet, section, table, tabs } from "../parts.js";
+import { breakTable } from "./breaks.js";
 
-/** @param {Reconciliation} status */
-const figures = ({ totals_match, open_breaks, matched, in_flight, lag_ms }) =>
-  h(
-    "div.figures",
-    {},
-    figure(
-      "Totals",
-      totals_match ? "Match" : "Differ",
-      "The gateway's and the ledger's",
-      totals_match ? "good" : "bad",
-    ),
-    figure("Open breaks", count(open_breaks), "Booked against suspense", open_breaks ? "warn" : "plain"),
-    figure("Matched", count(matched), `${count(in_flight)} more in flight`),
-    figure("Feed lag", lag_ms === undefined ? "Unknown" : duration(lag_ms), "Behind the settlement feed"),
-  );
-
-/** @param {Break["gateway"]} side */
-const amount = (side) => (side ? money(side.amount, side.currency) : quiet("None"));
-
-/** @param {Break} each */
-function action(each) {
-  if (each.status === "open") {
-    return may("finance") ? button("Resolve", () => resolve(each)) : badge("open");
+/** A break's entry makes the totals agree, so that says little while one is open. @param {Reconciliation} status */
+function verdict({ totals_match, open_breaks }) {
+  if (!totals_match) {
+    return figure("Totals", "Differ", "The gateway's and the ledger's", "bad");
   }
-  return [badge("resolved"), h("div.quiet", {}, words(each.resolution ?? ""))];
+  return open_breaks
+    ? figure("Totals", "Not reconciled", "They agree only with suspense", "warn")
+    : figure("Totals", "Match", "The gateway's and the ledger's", "good");
 }
 
-/** @param {Break[]} breaks */
-const breakTable = (breaks) =>
-  table(
-    breaks,
-    [
-      [
-        "Break",
-        (each) => [h("strong", {}, words(each.cause)), h("div.quiet", {}, `${each.id} · ${time(each.found_at)}`)],
-      ],
-      ["Operation", (each) => [words(each.type), h("div.quiet", {}, code(each.gateway_operation))]],
-      [
-        "Concerns",
-        ({ checkout, seller, note }) => [
-          checkout && h("div", {}, checkoutLink(checkout)),
-          seller && h("div", {}, sellerLink(seller)),
-          note && h("div.quiet", {}, note),
-        ],
-        "wide",
-      ],
-      ["Gateway", (each) => amount(each.gateway), "number"],
-      ["Ledger", (each) => amount(each.ledger), "number"],
-      ["", action, "number"],
-    ],
-    empty("No breaks", "Nothing in the settlement feed waits for a decision."),
-  );
+/** @param {Reconciliation} status */
+const figures = ({ open_breaks, matched, in_flight, lag_ms }) => [
+  figure("Open breaks", count(open_breaks), "Booked against suspense", open_breaks ? "warn" : "plain"),
+  figure("Matched", count(matched), `${count(in_flight)} more in flight`),
+  figure("Feed lag", lag_ms === undefined ? "Unknown" : duration(lag_ms), "Behind the settlement feed"),
+];
 
 /** @param {Place} place */
 export async function reconciliationPage({ query }) {
@@ -79,7 +28,9 @@ export async function reconciliationPage({ query }) {
   /** @type {[Promise<Reconciliation>, Promise<Paged & {breaks: Break[]}>]} */
   const reads = [
     get("/v1/reconciliation"),
-    get(`/v1/reconciliation/breaks${search({ status: all ? "all" : "open", limit: "25", after: query.get("after") })}`),
+    get(
+      `/v1/reconciliation/breaks${search({ status: all ? "all" : "open", order: "newest", limit: "25", after: query.get("after") })}`,
+    ),
   ];
   const [status, page] = await Promise.all(reads);
   return [
@@ -91,7 +42,7 @@ export async function reconciliationPage({ query }) {
         ({ problem }) => problem && notice("warn", "The settlement feed can't be read", capital(problem)),
       ),
     ),
-    figures(status),
+    h("div.figures", {}, verdict(status), figures(status)),
     section(
       "Totals",
       null,

@@ -2,7 +2,7 @@
 import { get, url } from "../api.js";
 import { h } from "../dom.js";
 import { money, sentence, time, words } from "../format.js";
-import { badge, code, notice, quiet, section, table } from "../parts.js";
+import { badge, code, name, notice, quiet, section, table } from "../parts.js";
 
 /** @typedef {Paged & {refunds: Refund[], failure?: unknown}} Refunds */
 
@@ -29,11 +29,11 @@ export const refundsSection = ({ currency }, { refunds, more, failure }) =>
     failure
       ? notice("warn", "The refunds can't be read now", sentence(failure))
       : table(refunds, [
-          ["Refund", (each) => [h("strong", {}, each.id), h("div.quiet", {}, `${time(each.created_at)} UTC`)]],
-          ["Seller", (each) => each.seller],
+          ["Refund", (each) => [h("strong", {}, name(each.id)), h("div.quiet", {}, `${time(each.created_at)} UTC`)]],
+          ["Seller", (each) => name(each.seller)],
           ["Status", outcome],
           ["Reason", (each) => h("div", {}, each.refund_reason, labels(each.metadata)), "wide"],
-          ["By key", (each) => each.key],
+          ["By key", (each) => each.key && name(each.key)],
           ["Amount", (each) => money(each.amount, currency), "number"],
         ]),
   );

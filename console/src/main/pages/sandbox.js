@@ -109,7 +109,7 @@ function nodeRow(name, { stopped_nodes }, cluster) {
     h("strong", {}, name),
     badge(state),
     quiet(!stopped && led !== undefined && `Leads ${plural(led, "shard")}`),
-    name === session.node ? quiet("Serves this page") : control,
+    name === session.node ? quiet("This page") : control,
   );
 }
 

@@ -1,7 +1,7 @@
 /** @import { Checkout, Paged } from "../types.js" */
 import { get, search } from "../api.js";
 import { money, time } from "../format.js";
-import { badge, checkoutLink, code, empty, heading, notice, pager, quiet, sum, table } from "../parts.js";
+import { badge, checkoutLink, code, empty, heading, name, notice, pager, quiet, sum, table } from "../parts.js";
 
 /** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
 
@@ -30,7 +30,7 @@ export async function searchPage(term, query) {
       ["Amount", total, "number"],
       ["Status", (each) => badge(each.status)],
       ["Checkout", (each) => [checkoutLink(each.id), each.decline_code && quiet(` ${each.decline_code}`)], "wide"],
-      ["Shopper", (each) => each.shopper],
+      ["Shopper", (each) => name(each.shopper)],
       ["Refunded", (each) => each.refunded !== undefined && money(each.refunded, each.currency), "number"],
       ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
     ],

@@ -1,14 +1,12 @@
-/** @import { Balance, CheckoutList, Hold, Paged, Place, Statement, Transfer } from "../types.js" */
+/** @import { Balance, Paged, Place, Transfer } from "../types.js" */
 import { may, payOut } from "../actions.js";
 import { get, search, url } from "../api.js";
-import { perform } from "../dialog.js";
-import { downloadCsv } from "../download.js";
 import { form, h } from "../dom.js";
-import { count, money, time, words } from "../format.js";
+import { money, time, words } from "../format.js";
+import { holdButton, holdNotices, readHolds } from "../holds.js";
 import {
   badge,
   button,
-  checkoutLink,
   code,
   empty,
   figure,
@@ -21,33 +19,31 @@ import {
   table,
   tabs,
 } from "../parts.js";
-import { holdNotices } from "./payouts.js";
 import { debts, pendingOfSeller } from "./pending.js";
+import { statement } from "./statement.js";
 
 const PAGE_ROWS = "25";
-const MAX_RECENT_SELLERS = 15;
 
 /** @type {(seller: string) => Promise<{balances: (Balance & {currency: string})[]}>} */
 const readBalances = (seller) => get(url`/v1/sellers/${seller}/balances`);
 
-async function recentSellers() {
-  /** @type {CheckoutList} */
-  const { checkouts } = await get("/v1/recent-checkouts");
-  const recent = new Set(checkouts.flatMap(({ legs }) => legs.map((leg) => leg.seller)));
-  const sellers = [...recent].slice(0, MAX_RECENT_SELLERS).sort();
-  const rows = await Promise.all(sellers.map(async (seller) => ({ seller, ...(await readBalances(seller)) })));
-  const currencies = [...new Set(rows.flatMap(({ balances }) => balances.map((each) => each.currency)))].sort();
-  /** @type {(currency: string) => [string, (row: typeof rows[number]) => string, "number"]} */
-  const column = (currency) => [
-    `Payable in ${currency}`,
-    ({ balances }) => money(balances.find((each) => each.currency === currency)?.payable ?? 0, currency),
-    "number",
+/** @param {URLSearchParams} query */
+async function allSellers(query) {
+  /** @type {Paged & {balances: (Balance & {seller: string, currency: string})[]}} */
+  const page = await get(`/v1/sellers${search({ limit: PAGE_ROWS, after: query.get("after") })}`);
+  return [
+    table(
+      page.balances.toSorted((one, other) => one.seller.localeCompare(other.seller)),
+      [
+        ["Seller", (each) => sellerLink(each.seller, each.currency), "wide"],
+        ["Payable", (each) => sum(each.payable, each.currency), "number"],
+        ["Pending", (each) => money(each.pending, each.currency), "number"],
+        ["On its way", (each) => money(each.in_transit, each.currency), "number"],
+      ],
+      empty(query.has("after") ? "No more sellers" : "No sellers yet", "A seller is listed from their first entry."),
+    ),
+    pager(page, query),
   ];
-  return table(
-    rows,
-    [["Seller", (row) => sellerLink(row.seller), "wide"], ...currencies.map(column)],
-    empty("No checkout has finished lately", "Open any seller by their id."),
-  );
 }
 
 /** @param {Place} place */
@@ -64,65 +60,11 @@ export async function sellersPage({ query }) {
         h("button.button", {}, "Open"),
       ),
     ),
-    tabs(showsDebts ? "In debt" : "In the latest checkouts", {
-      "In the latest checkouts": "#/sellers",
+    tabs(showsDebts ? "In debt" : "All", {
+      All: "#/sellers",
       "In debt": "#/sellers?show=debts",
     }),
-    await (showsDebts ? debts(query) : recentSellers()),
-  ];
-}
-
-/** @type {(seller: string, range: Record<string, string | null>) => Promise<string>} */
-async function download(seller, range) {
-  await downloadCsv(url`/v1/sellers/${seller}/statement`, range, `${seller}-${range.currency}.csv`);
-  return "The statement is downloaded.";
-}
-
-/** @type {(place: Place, currency: string) => Promise<Element[]>} */
-async function statement({ id, query }, currency) {
-  const range = { currency, from: query.get("from"), to: query.get("to") };
-  /** @type {Statement} */
-  const page = await get(
-    url`/v1/sellers/${id}/statement` +
-      search({ ...range, order: "newest", limit: PAGE_ROWS, after: query.get("after") }),
-  );
-  /** @param {"from" | "to"} name */
-  const day = (name) =>
-    h("label.actions", {}, quiet(words(name)), h("input", { type: "date", name, value: range[name] ?? "" }));
-  return [
-    h(
-      "div.toolbar",
-      {},
-      form(
-        "actions",
-        (field) => (location.hash = here({ from: field("from"), to: field("to"), after: "" })),
-        day("from"),
-        day("to"),
-        h("button.button", {}, "Apply"),
-      ),
-      button("Download CSV", () => perform(() => download(id, range))),
-    ),
-    table(
-      page.entries,
-      [
-        ["Posted (UTC)", (line) => quiet(time(line.posted_at))],
-        ["Entry", (line) => words(line.kind)],
-        ["For", (line) => (line.checkout ? checkoutLink(line.checkout) : (line.reason ?? line.payout)), "wide"],
-        [
-          "Change",
-          (line) => h(line.payable_change > 0 ? "span.gain" : "span", {}, money(line.payable_change, currency, true)),
-          "number",
-        ],
-        ["Payable", (line) => h("strong", {}, money(line.balance.payable, currency)), "number"],
-        ["Pending", (line) => quiet(money(line.balance.pending, currency)), "number"],
-      ],
-      empty("No entries", "Nothing was posted for this seller in these days."),
-    ),
-    pager(
-      page,
-      query,
-      `Entries: ${count(page.total_entries)} · Opening: ${money(page.opening.payable, currency)} · Closing: ${money(page.closing.payable, currency)}`,
-    ),
+    await (showsDebts ? debts(query) : allSellers(query)),
   ];
 }
 
@@ -153,13 +95,18 @@ const LISTS = [
 /** @param {Place} place */
 export async function sellerPage(place) {
   const { id, query } = place;
-  /** @type {Promise<{holds: Hold[]}>} */
-  const held = get(url`/v1/sellers/${id}/payout-holds`);
-  const [{ balances }, { holds }] = await Promise.all([readBalances(id), held]);
+  const [{ balances }, own, onAll] = await Promise.all([readBalances(id), readHolds(id), readHolds()]);
+  const crumb = h("a.crumb", { href: "#/sellers" }, "Sellers");
+  const held = h("div", {}, holdNotices([...own, ...onAll]));
   const [largest] = balances.toSorted((one, other) => Number(other.payable) - Number(one.payable));
   const chosen = balances.find((each) => each.currency === query.get("currency")) ?? largest;
   if (!chosen) {
-    return [empty("This seller has no entries", [code(id), " has never been credited. Ids are case-sensitive."])];
+    return [
+      crumb,
+      heading(id, "Seller", holdButton(id)),
+      held,
+      empty("This seller has no entries", [code(id), " has never been credited. Ids are case-sensitive."]),
+    ];
   }
   const { currency } = chosen;
   // A payout may make another balance the largest, and the page shouldn't then change currency.
@@ -172,14 +119,15 @@ export async function sellerPage(place) {
     balances.map((each) => [`${each.currency} statement`, page + search({ currency: each.currency })]),
   );
   return [
-    h("a.crumb", { href: "#/sellers" }, "Sellers"),
+    crumb,
     heading(
       id,
       "Seller",
+      holdButton(id),
       may("finance") &&
         button(`Pay out ${currency}`, () => payOut(id, currency, money(chosen.payable, currency)), "primary"),
     ),
-    h("div", {}, holdNotices(holds, "This seller's payouts are held")),
+    held,
     h(
       "div.figures",
       {},

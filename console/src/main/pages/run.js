@@ -1,0 +1,96 @@
+// One payout run: how far it has got, why it waits, and whom it didn't pay.
+
+/** @import { Paged, Place, Run, Tally, Tone } from "../types.js" */
+import { may } from "../actions.js";
+import { call, get, search, url } from "../api.js";
+import { ask } from "../dialog.js";
+import { h } from "../dom.js";
+import { count, money, plural, time } from "../format.js";
+import { holdNotices, readHolds } from "../holds.js";
+import { badge, button, figure, heading, notice, pager, quiet, section, sellerLink, sum, table } from "../parts.js";
+
+/** @type {Record<string, string>} */
+const REASONS = {
+  declined: "The gateway declined the payout. The amount is payable again.",
+  held: "The seller's payouts were held.",
+  id_taken: "The seller already had a payout with this run's id.",
+};
+
+/** @returns {Promise<boolean>} */
+export const readPaused = async () => /** @type {{payouts: string}} */ (await get("/v1/intake")).payouts === "paused";
+
+/** Nothing, for a run that is over. @type {(run: Run, paused: boolean) => string[]} */
+export function whyWaiting({ status, finished_at, on_hold, pending, currency, accounts = 0, examined = 0 }, paused) {
+  const hasMore = status === "running" && examined < accounts;
+  const reasons = [
+    hasMore && paused && "Waits because new payouts are paused",
+    hasMore && on_hold && "Waits because all payouts are held",
+    pending?.count &&
+      `Waits for the gateway's answer to ${plural(pending.count, "payout")}, ${money(pending.amount, currency)} in all`,
+  ].filter((reason) => typeof reason === "string");
+  const working = hasMore ? `Has examined ${count(examined)} of ${plural(accounts, "account")}` : "Is adding up";
+  return finished_at ? [] : reasons.length ? reasons : [working];
+}
+
+/** @param {Run} run */
+const cancel = ({ id }) =>
+  ask(
+    {
+      title: `Cancel the run ${id}`,
+      lead: "It starts no more payouts. Those that are pending finish.",
+      verb: "Cancel the run",
+    },
+    async () => `The run is ${/** @type {Run} */ (await call("POST", url`/v1/payout-runs/${id}/cancel`)).status}.`,
+  );
+
+/** @param {Place} place */
+export async function runPage({ id, query }) {
+  /** @type {[Promise<Run>, Promise<Paged & {unpaid: {seller: string, reason: string, amount: number}[]}>]} */
+  const reads = [
+    get(url`/v1/payout-runs/${id}`),
+    get(url`/v1/payout-runs/${id}/unpaid` + search({ limit: "25", after: query.get("after") })),
+  ];
+  const [run, page, paused, holds] = await Promise.all([...reads, readPaused(), readHolds()]);
+  const { currency } = run;
+  /** @type {(label: string, tally: Tally | undefined, tone: Tone) => Element} */
+  const total = (label, { count = 0, amount = 0 } = { count: 0, amount: 0 }, tone) =>
+    figure(label, money(amount, currency), plural(count, "seller"), count ? tone : "plain");
+  const ended = run.finished_at ? `, and ended ${time(run.finished_at)}` : "";
+  return [
+    h("a.crumb", { href: "#/payouts" }, "Payouts"),
+    heading(
+      [id, badge(run.status)],
+      `Pays ${currency} balances above ${money(run.minimum, currency)}. Started ${time(run.created_at)}${ended} UTC.`,
+      may("finance") && run.status === "running" && button("Cancel the run", () => cancel(run), "danger"),
+    ),
+    h(
+      "div",
+      {},
+      whyWaiting(run, paused).map((reason) => notice("busy", reason)),
+      run.on_hold && holdNotices(holds),
+    ),
+    h(
+      "div.figures",
+      {},
+      total("Paid", run.paid, "good"),
+      total("Pending", run.pending, "busy"),
+      total("Declined", run.declined, "bad"),
+      total("Held", run.held, "warn"),
+    ),
+    section(
+      "Not paid",
+      null,
+      table(
+        page.unpaid,
+        [
+          ["Amount", (each) => sum(each.amount, currency), "number"],
+          ["Status", (each) => badge(each.reason)],
+          ["Seller", (each) => sellerLink(each.seller)],
+          ["Why", (each) => REASONS[each.reason], "wide"],
+        ],
+        h("p", {}, quiet(query.has("after") ? "There are no more." : "No seller is listed as declined or held.")),
+      ),
+      pager(page, query),
+    ),
+  ];
+}

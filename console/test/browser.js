@@ -1,0 +1,92 @@
+// Starts one `tpay up` and one Chromium, which all the tests share.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before } from "node:test";
+import { chromium } from "playwright-core";
+
+const PATIENCE_MS = 60_000;
+export const MARKUP = `<img src=x onerror="document.title='run'">`;
+
+const folder = mkdtempSync(join(tmpdir(), "tpay-console-"));
+const executablePath = (process.env.PATH ?? "")
+  .split(delimiter)
+  .map((each) => join(each, "chromium"))
+  .find(existsSync);
+assert.ok(executablePath, "this test needs chromium on the PATH");
+
+const browser = await chromium.launch({ executablePath });
+export const page = await browser.newPage();
+page.setDefaultTimeout(PATIENCE_MS);
+
+/** @type {string[]} Script errors, and whatever the page's policy had to block. */
+const faults = [];
+page.on("pageerror", (error) => faults.push(error.message));
+page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+
+// No await may follow this until its output is read, or an early exit would go unnoticed.
+const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
+
+export let base = "";
+export let key = "";
+
+/** @type {(method: string, path: string, body?: object) => Promise<any>} */
+export const api = async (method, path, body) =>
+  (
+    await fetch(base + path, { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) })
+  ).json();
+
+/** @param {string | RegExp} text */
+export const see = (text) => page.getByText(text).first().waitFor();
+
+/** @param {string} name */
+export const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
+
+/** @param {string} name */
+export const open = (name) => page.getByRole("navigation", { name: "Pages" }).getByRole("link", { name }).click();
+
+/** @param {string} presented */
+export async function signIn(presented) {
+  await page.getByLabel("API key").fill(presented);
+  await press("Continue");
+}
+
+/** A checkout of $10 from a seller of the same id. @type {(id: string, changes?: object, waitS?: number) => Promise<any>} */
+export const sell = (id, changes = {}, waitS = 60) =>
+  api("PUT", `/v1/checkouts/${id}?wait=${waitS}`, {
+    shopper: "u",
+    currency: "USD",
+    payment_method: "tok",
+    legs: [{ seller: id, amount: 1000 }],
+    ...changes,
+  });
+
+/** @param {string} place what follows `#/` */
+export const visit = (place) => page.goto(`${base}/#/${place}`);
+
+before(async () => {
+  for await (const line of createInterface(up.stdout)) {
+    [, base = "", key = ""] = /Console: +(\S+)\/#key=(\S+)/.exec(line) ?? [];
+    if (base) {
+      up.stdout.resume();
+      return;
+    }
+  }
+  assert.fail("tpay up ended without printing the console's address");
+});
+
+after(async () => {
+  await browser.close();
+  if (up.kill()) {
+    await once(up, "exit");
+  }
+  rmSync(folder, { recursive: true });
+  assert.deepEqual(faults, []);
+});
