@@ -69,7 +69,7 @@ rule damps that: after a slow write, a lane's intake may be only a quarter above
 | 400, and a gradual rise | 40,000; 79,000 | 55,300 | 362 / 511 ms |
 | **250, and a gradual rise** (e7e3e9a) | not read | 53,800 | 266 / 392 ms |
 
-The price is that the door can't tell a repeat from a new checkout. The contract allows that: a 429 speaks only of its own
+The price is that the door can't tell a repeat from a new checkout. The API allows that: a 429 speaks only of its own
 request.
 
 **Room from delay lost some of that.** At 25,000 on 18 cores, the spike's submit p99 is now [over its limit in two runs of

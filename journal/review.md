@@ -160,6 +160,6 @@ The real code passed 2,000 seeds. Its first version polled up to 50 ms late, hel
 
 ## Power cuts on real processes
 
-[The guarantees](../docs/testing.md) have the method and the runs. A build with no sync at all fails, but
+[Testing](../docs/testing.md#power-cuts) has the method, and [Power cuts](power-cuts.md) the runs. A build with no sync at all fails, but
 only by halting: it loses even the record that its replicas were ever whole. That doesn't show that the audit would see a small loss. So a second
 build syncs one write in a hundred, recovers from every cut, and was caught with 8,866 broken reads and missing payments.
