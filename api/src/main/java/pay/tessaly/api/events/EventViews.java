@@ -20,7 +20,6 @@ import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
-import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
 import tools.jackson.core.JsonGenerator;
 
@@ -83,7 +82,7 @@ public final class EventViews {
                 yield new Event.View(
                         left ? "payout." + Json.name(payout.phase()) : "payout.failed",
                         payout.version() > FIRST_RETURN_VERSION ? key + ' ' + payout.version() : key,
-                        payout.phase() == Payout.Phase.RETURNED ? FinishTime.UNKNOWN : payout.finishedAtMs(),
+                        payout.changedAtMs(),
                         json -> Views.payout(payout, json));
             }
             case Stored.LATE_FACT -> {

@@ -207,10 +207,10 @@ public final class Ledger implements SagaStateMachine {
         return "!returned:" + payoutOperation;
     }
 
-    public void markReturned(String key, long amount) {
+    public void markReturned(String key, long amount, long nowMs) {
         Payout payout = requireNonNull(findWithReturns(key));
         if (level.atLeast(FeatureLevel.V0_3)) {
-            payout.addReturn(amount);
+            payout.addReturn(amount, nowMs);
         } else {
             payout.markReturned();
         }

@@ -55,6 +55,7 @@ public final class Payout extends OneStepSaga {
     private int returns;
 
     private long returnedAmount;
+    private long returnedAtMs = FinishTime.UNKNOWN;
 
     public Payout(String seller, String id, String currency, long amount, long createdAtMs) {
         super(createdAtMs);
@@ -116,11 +117,12 @@ public final class Payout extends OneStepSaga {
         returnedAmount = part;
     }
 
-    public void addReturn(long part) {
+    public void addReturn(long part, long nowMs) {
         Invariant.check(part <= returnable(), "no more comes back than was paid");
         phase = Phase.RETURNED;
         returns++;
         returnedAmount += part;
+        returnedAtMs = nowMs;
     }
 
     /** How much the bank can still send back. */
@@ -131,6 +133,11 @@ public final class Payout extends OneStepSaga {
     /** It is 0 if unknown. */
     public long returnedAmount() {
         return returnedAmount;
+    }
+
+    /** When it ended, or last came back. */
+    public long changedAtMs() {
+        return phase == Phase.RETURNED ? returnedAtMs : finishedAtMs;
     }
 
     private Entry entry(EntryKind kind, String operation) {
@@ -175,7 +182,7 @@ public final class Payout extends OneStepSaga {
     public void write(Encoder out) {
         out.text(currency).number(amount).number(createdAtMs);
         if (returns > 0) {
-            out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount);
+            out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount).number(returnedAtMs);
         }
         step.write(FinishTime.write(finishedAtMs, out).choice(phase));
     }
@@ -186,6 +193,7 @@ public final class Payout extends OneStepSaga {
             in.number();
             payout.returns = in.count();
             payout.returnedAmount = in.number();
+            payout.returnedAtMs = in.number();
         }
         payout.finishedAtMs = FinishTime.read(in);
         payout.phase = in.choice(Phase.ALL);

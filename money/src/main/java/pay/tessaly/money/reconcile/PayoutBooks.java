@@ -64,7 +64,7 @@ public record PayoutBooks(Ledger shard) implements Books {
 
     @Override
     public long book(Movement fact, OperationRef parent, long nowMs) {
-        shard.markReturned(Saga.key(parent.owner(), parent.part()), fact.amount());
+        shard.markReturned(Saga.key(parent.owner(), parent.part()), fact.amount(), nowMs);
         post(
                 new Entry(
                         EntryKind.PAYOUT_RETURNED,

@@ -51,6 +51,21 @@ class WebhookDeliveryTest {
     }
 
     @Test
+    void aReturnIsDatedByItsOwnTime() {
+        sell("c");
+        put("/v1/sellers/s/payouts/p?wait=9", "{\"currency\": \"USD\", \"amount\": 5}");
+        time.passMs(20_000);
+        String payout = world.gateway().operations().getLast().id();
+        world.gateway().control("POST", "/sim/payout-returns", "{\"operation\": \"" + payout + "\"}");
+        time.passMs(10_000);
+
+        JsonNode returned = taken.getLast();
+        assertThat(returned.path("type").asString()).isEqualTo("payout.returned");
+        assertThat(returned.get("timestamp"))
+                .isEqualTo(world.client().get("/v1/late-facts").at("/late_facts/0/booked_at"));
+    }
+
+    @Test
     void aReceiverThatIsGoneIsLeftAloneAndMissesNothingOnceItIsReinstated() {
         goAway();
         world.client().await("POST", "/v1/webhooks/shop/reinstate", "");
