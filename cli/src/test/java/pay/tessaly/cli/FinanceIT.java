@@ -159,6 +159,14 @@ class FinanceIT {
 
         assertThat(market.get("/v1/checkouts/007/entries").findValuesAsString("kind"))
                 .containsExactly("sale", "sale", "refund_reserved", "refund_paid");
+        JsonNode three = market.get("/v1/checkouts/007/entries?limit=3");
+        JsonNode last = market.get(
+                "/v1/checkouts/007/entries?limit=3&after=" + three.path("next").asString());
+        assertThat(three.findValuesAsString("kind")).containsExactly("sale", "sale", "refund_reserved");
+        assertThat(last.findValuesAsString("kind")).containsExactly("refund_paid");
+        assertThat(List.of(three, last))
+                .map(page -> page.path("more").asBoolean())
+                .containsExactly(true, false);
         String statement = "/v1/sellers/shop/statement?currency=EUR";
         JsonNode first = market.get(statement + "&limit=3");
         JsonNode second = market.get(statement + "&after=" + first.path("next").asString());

@@ -45,7 +45,7 @@ public final class GeneratedClientTour {
         Money money = new Money().currency("GBP").amount(50L);
         System.out.println("payout " + payments.createPayout("gen", "p", money, WAIT).getStatus());
         System.out.println("payable " + ledger.getAccount("seller:gen:payable", "GBP").getBalance());
-        System.out.println("entries " + ledger.getCheckoutEntries("gen-1").getEntries().size());
+        System.out.println("entries " + ledger.getCheckoutEntries("gen-1", null, null).getEntries().size());
         System.out.println("nodes " + new OperationsApi(client).getCluster().getNodes().size());
     }
 }

@@ -1,8 +1,10 @@
 package pay.tessaly.api.finance;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Shard;
@@ -19,24 +21,46 @@ import pay.tessaly.money.statement.Span;
 
 /** Gathers one checkout's entries, its refunds' included, from its sellers' ledger shards. */
 final class CheckoutEntries {
-    private record Found(int ledgerShard, PlacedEntry placed) {}
+    /** Where an entry comes in the list. */
+    private record Rank(long postedAtMs, int ledgerShard, long position) {
+        static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::postedAtMs)
+                .thenComparingInt(Rank::ledgerShard)
+                .thenComparingLong(Rank::position);
+
+        static Rank after(Exchange exchange) {
+            long[] parts = Cursor.ofPage(exchange, 3).positions();
+            return new Rank(parts[0], (int) parts[1], parts[2]);
+        }
+
+        Cursor cursor() {
+            return new Cursor(0, new long[] {postedAtMs, ledgerShard, position});
+        }
+    }
 
     private final Exchange exchange;
     private final Checkout checkout;
-    private final List<Found> found = new ArrayList<>();
+    private final Rank after;
+    private final int limit;
+    private final NavigableMap<Rank, PlacedEntry> found = new TreeMap<>(Rank.ORDER);
+    private boolean more;
     private int searches;
 
-    private CheckoutEntries(Exchange exchange, Checkout checkout) {
+    private CheckoutEntries(Exchange exchange, Checkout checkout, Rank after, int limit) {
+        this.after = after;
+        this.limit = limit;
         this.exchange = exchange;
         this.checkout = checkout;
     }
 
     static void serve(Exchange exchange) {
         String id = exchange.id(3, "id");
+        Rank after = Rank.after(exchange);
+        // Clients of release 0.2 don't page, and would take the first page for all.
+        int limit = exchange.target().whole("limit", 1, Ledgers.MAX_LIMIT, Integer.MAX_VALUE);
         exchange.read(
                 exchange.placement().owner(ShardKinds.CHECKOUT, id),
                 new Query.Find(id, Query.Until.NOW, 0),
-                answer -> new CheckoutEntries(exchange, Checkout.read(id, answer)).start());
+                answer -> new CheckoutEntries(exchange, Checkout.read(id, answer), after, limit).start());
     }
 
     private void start() {
@@ -84,7 +108,16 @@ final class CheckoutEntries {
     }
 
     private void add(Shard shard, List<PlacedEntry> entries) {
-        entries.forEach(placed -> found.add(new Found(shard.index(), placed)));
+        for (PlacedEntry placed : entries) {
+            Rank rank = new Rank(placed.posted().postedAtMs(), shard.index(), placed.position());
+            if (Rank.ORDER.compare(rank, after) > 0) {
+                found.put(rank, placed);
+            }
+            if (found.size() > limit) {
+                found.pollLastEntry();
+                more = true;
+            }
+        }
     }
 
     private void endSearch() {
@@ -92,16 +125,20 @@ final class CheckoutEntries {
         if (searches > 0) {
             return;
         }
-        found.sort(Comparator.<Found>comparingLong(each -> each.placed.posted().postedAtMs())
-                .thenComparingInt(Found::ledgerShard)
-                .thenComparingLong(each -> each.placed.position()));
+        Cursor next = (found.isEmpty() ? after : found.lastKey()).cursor();
         exchange.json(
                 200,
                 json -> Json.objects(
                         json.writeStringProperty("checkout", checkout.key())
-                                .writeBooleanProperty("final", checkout.isFinal()),
+                                .writeBooleanProperty("final", checkout.isFinal())
+                                .writeStringProperty("next", next.text(exchange.placement()))
+                                .writeBooleanProperty("more", more),
                         "entries",
-                        found,
-                        each -> Views.entry(each.ledgerShard, each.placed.position(), each.placed.posted(), json)));
+                        List.copyOf(found.entrySet()),
+                        each -> Views.entry(
+                                each.getKey().ledgerShard,
+                                each.getKey().position,
+                                each.getValue().posted(),
+                                json)));
     }
 }

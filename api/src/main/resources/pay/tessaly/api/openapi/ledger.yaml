@@ -24,6 +24,10 @@ calls:
   GET /v1/checkouts/{id}/entries:
     operationId: getCheckoutEntries
     summary: A checkout's entries, with those of its refunds
+    description: Oldest first. Without `limit` it gives all.
+    query: [after]
+    parameters:
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
     answers: {200: CheckoutEntries}
   GET /v1/journal:
     operationId: readJournal
@@ -226,6 +230,8 @@ schemas:
     properties:
       checkout: {$ref: Id}
       final: {type: boolean}
+      next: {type: string}
+      more: {type: boolean}
       entries: {type: array, items: {$ref: Entry}}
   JournalPage:
     type: object
