@@ -53,7 +53,10 @@ public final class ClusterCommand extends RemoteCommand {
 
     @Command(
             name = "remove",
-            description = "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.")
+            description = {
+                "Take a node out for good, alive or dead, and wait until its replicas are elsewhere.",
+                "Shards that have stopped to wait for it go on as after start-without. " + Outage.RISK
+            })
     int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node) throws InterruptedException {
         if (staysStoppedWithout(node)) {
             forceStart(node);

@@ -67,6 +67,10 @@ public record Report(
         String share = part.count() == 1 ? "" : ", part " + part.index() + "/" + part.count();
         out.printf("%n%s at base %s, seed %d%s%n", workload, show(base), seed, share);
         figures.forEach((figure, value) -> out.printf("  %-40s %14s%n", figure.label(), show(value)));
+        if (Double.isInfinite(figure(Figure.READ_P99_MS))) {
+            out.println(
+                    "  Over one read in a hundred failed, as some do while a node is down. Reads aren't retried, so they count as never.");
+        }
         PeriodFigures.print(periods, out);
         out.printf("%nPromises%n");
         for (Promise promise : Promise.values()) {

@@ -1,7 +1,10 @@
 package pay.tessaly.load.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,15 @@ class ReportTest {
     })
     void judgesALimitOfOne(String field, double value, Verdict verdict) {
         assertThat(report(new Limit(field, "", 1, value)).verdict()).isEqualTo(verdict);
+    }
+
+    @Test
+    void readsThatWereNeverAnsweredAreExplained() {
+        var printed = new ByteArrayOutputStream();
+        Map<Figure, Double> figures = Map.of(Figure.READ_P99_MS, Double.POSITIVE_INFINITY);
+        new Report("test", 100, 1, Part.WHOLE, figures, List.of(), List.of(), findings)
+                .print(new PrintStream(printed, true, UTF_8));
+        assertThat(printed.toString(UTF_8)).contains("never", "Over one read in a hundred failed");
     }
 
     @Test
