@@ -91,6 +91,10 @@ export function backOfficeTests() {
       charged ?? "",
       new RegExp(`\\d\\.\\d\\d.*Chargeback.*${fact.seller}.*${fact.checkout}.*\\d:\\d\\d:`, "s"),
     );
+    await row(/Chargeback/)
+      .locator("a[href*=checkouts]")
+      .click();
+    await see(/\d charged back/);
   });
 
   test("the stuck and the sellers come in pages", async () => {
