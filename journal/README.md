@@ -8,7 +8,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | Subject | Entries |
 | --- | --- |
 | A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md) |
-| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [its capacity](gateway-capacity.md), [its identity](gateway-identity.md), [adapters](adapters.md) |
+| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its identity](gateway-identity.md), [adapters](adapters.md) |
 | The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md) |
 | Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
 

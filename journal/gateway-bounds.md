@@ -75,7 +75,8 @@ sends a `Briefing`, which counts only if nobody led in between. It also says whi
 another's operation from its own. A pause now ends when the proof is due, which saves up to 4 s. After a crash the proof still starts again, but so does the minute.
 
 The one run of `faults.json` at 500 since then **failed**: 1,715 of 76,718 payments were late, and every other promise held. The machine had a load of about 90 on
-32 cores, the checker's gateway lagged 2.4 s at p99, and some calls were first made again 60 s after the restart. Whether the crowding explains that is not known.
+32 cores, the checker's gateway lagged 2.4 s at p99, and some calls were first made again 60 s after the restart. [The causes were found later](proofs-after-a-crash.md),
+and since then a proof survives a crash and a whole reversal has the short wait.
 
 **What is left.** Beyond those 1,000 watches, a doubled hold is never captured, and lapses. A search that lags and keys that are
 dropped, both at once, can still move money twice, which the feed turns into a break.

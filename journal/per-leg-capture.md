@@ -62,4 +62,4 @@ All runs were at a base of 300, on 32 cores with a load average of 85 to 150.
 Nothing has fixed the failure, so the pass doesn't answer it. The first three runs needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
 stayed unknown. That fits refunds and reversals that meet a stored 500: a new leader outwaits each afresh before it takes a new key. So after a
 crash of every node the minute holds only if they serve within about 16 s. A leader could commit that it has stopped sending, so that a restarted
-node counts the wait from its own start. That isn't built, and wouldn't help a call whose 500 was never seen before the crash.
+node counts the wait from its own start. That [was built later](proofs-after-a-crash.md), and doesn't help a call whose 500 was never seen before the crash.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SpoiledKeys;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class CallDispatcher {
@@ -44,6 +46,7 @@ public final class CallDispatcher {
     private final Pauses pauses;
     private final SearchCanary canary;
     private final Briefings briefings;
+    private final LongProofs longProofs;
     private final Supplier<FeatureLevel> level;
 
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
@@ -60,10 +63,13 @@ public final class CallDispatcher {
             Loop loop,
             Leader leader,
             Supplier<FeatureLevel> level,
+            SpoiledKeys spoiled,
+            Function<String, @Nullable Saga> sagas,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         briefings = new Briefings(this, leader);
         canary = new SearchCanary(scheduler.gateway());
+        longProofs = new LongProofs(spoiled, sagas, level, leader, loop);
         this.level = level;
         this.scheduler = scheduler;
         this.loop = loop;
@@ -292,6 +298,10 @@ public final class CallDispatcher {
     /** Whether this replica is sure that it still leads. */
     boolean mayCall() {
         return !ended && leader.holdsLease();
+    }
+
+    LongProofs longProofs() {
+        return longProofs;
     }
 
     SearchCanary canary() {

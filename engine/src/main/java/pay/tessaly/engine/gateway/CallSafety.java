@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
 import pay.tessaly.money.saga.GatewayCall;
@@ -21,6 +22,7 @@ import pay.tessaly.money.saga.Outcome;
  * <p>A second hold is voided, a second void does nothing, and a capture's look-up doesn't lag. Refunds, reversals and
  * payouts have none of these nets. So they also outwait a search that is far behind, and once a copy of theirs has gone
  * unanswered, no rejection fails them: the two waits wouldn't fit in the minute, and no wait bounds a broken gateway.
+ * The reversal of a whole capture needn't outwait the search, since the gateway declines a second one.
  */
 final class CallSafety {
     private static final long SLACK_MS = 250;
@@ -54,6 +56,7 @@ final class CallSafety {
     private boolean copyUnanswered;
     private boolean mayHaveRunTwice;
     private boolean sawStoredError;
+    private boolean cannotSucceedTwice;
     private long firstRejectedMs = NEVER;
 
     /** What proof will make of the call. Once it is set, nothing is sent. */
@@ -121,12 +124,41 @@ final class CallSafety {
 
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
-        if (copySent || ending != null) {
+        if (copySent || failedByOperator || (ending != null && ending != note.ending())) {
             return;
         }
         earlierLeaderMayHaveSent &= !note.neverSent();
         if (note.ending() != null) {
+            long resumedMs = provableAtMs;
             stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
+            provableAtMs = Math.min(provableAtMs, resumedMs);
+        }
+    }
+
+    /** The gateway declines the call, under any key, once it has succeeded. */
+    void cannotSucceedTwice() {
+        cannotSucceedTwice = true;
+    }
+
+    /** Just after a stored error: the wait that it has started, if a later leader should be spared that. */
+    OptionalLong longProofLeftMs(long nowMs) {
+        return ending == Outcome.Result.KEY_DEAD && provableAtMs != NEVER && needsLongProof()
+                ? OptionalLong.of(Math.max(0, provableAtMs - nowMs))
+                : OptionalLong.empty();
+    }
+
+    /**
+     * An earlier leader met the stored error, and no copy has been sent since. {@code leftMs} rests on the time of day, so
+     * it decides only the margin. What the gateway promises is still waited out on this node's steady clock: the search's
+     * lag, and the last copy too unless it must meet the same error. So money moves twice only if the gateway breaks its
+     * word and most clocks jump ahead, both at once.
+     */
+    void resumeProof(long leftMs, long nowMs) {
+        if (profile.promisesBounds()) {
+            long promisedMs = nowMs < keyKeptUntilMs ? nowMs + 2 * lagMs() : outwaitedMs();
+            stopSending(Outcome.Result.KEY_DEAD, Math.max(promisedMs, nowMs + leftMs));
+        } else {
+            onStoredError(nowMs);
         }
     }
 
@@ -175,7 +207,7 @@ final class CallSafety {
         if (!profile.promisesBounds()) {
             stopSending(Outcome.Result.KEY_DEAD, NEVER);
             raise(Doubt.UNPROVABLE);
-        } else if (isIrreversible()) {
+        } else if (needsLongProof()) {
             stopSending(
                     Outcome.Result.KEY_DEAD, Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
         } else if (nowMs >= keyKeptUntilMs) {
@@ -257,6 +289,10 @@ final class CallSafety {
 
     private long lagMs() {
         return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
+    }
+
+    private boolean needsLongProof() {
+        return isIrreversible() && !cannotSucceedTwice;
     }
 
     /** Whether a second operation would move money, and only a search can rule the first out. */

@@ -71,6 +71,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             if (call.isBarred()) {
                 safety.bar(dispatcher.loop().nowMs());
             }
+            dispatcher.longProofs().resume(call.ref(), safety);
         }
         dispatcher.scheduler().opened(this);
     }
@@ -264,7 +265,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         long nowMs = dispatcher.loop().nowMs();
         if (answered == Activity.SENDING) {
-            safety().onSent(gatewayResult, nowMs);
+            onSent(gatewayResult, nowMs);
         } else if (answered == Activity.SEARCHING) {
             Outcome.Result proved = safety().onLookedUp(
                             gatewayResult,
@@ -285,6 +286,18 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         } else {
             markUnknown();
             retry(0);
+        }
+    }
+
+    private void onSent(GatewayResult gatewayResult, long nowMs) {
+        LongProofs longProofs = dispatcher.longProofs();
+        boolean spoiled = gatewayResult == GatewayResult.Nothing.KEY_SPOILED;
+        if (spoiled && longProofs.isWholeReversal(ref())) {
+            safety().cannotSucceedTwice();
+        }
+        safety().onSent(gatewayResult, nowMs);
+        if (spoiled) {
+            safety().longProofLeftMs(nowMs).ifPresent(leftMs -> longProofs.save(ref(), leftMs));
         }
     }
 

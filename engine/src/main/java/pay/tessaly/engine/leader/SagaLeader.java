@@ -61,6 +61,8 @@ public abstract class SagaLeader implements LeaderRole {
                 reactor.loop(),
                 leader,
                 sagas::level,
+                sagas.spoiledKeys(),
+                sagas::find,
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
         recovery = Recovery.ifNeeded(
                 reactor, leader, dispatcher, context.scheduler().gateway());

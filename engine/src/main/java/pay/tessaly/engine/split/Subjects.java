@@ -13,6 +13,7 @@ public final class Subjects {
         return switch (command) {
             case CheckoutCommand.Submit submit -> submit.id();
             case CheckoutCommand.Settle settle -> settle.outcome().ref().owner();
+            case CheckoutCommand.KeySpoiled spoiled -> spoiled.ref().owner();
             case CheckoutCommand.Captured captured -> captured.id();
             case CheckoutCommand.Signal signal -> signal.id();
             case CheckoutCommand.CaptureLeg leg -> leg.id();

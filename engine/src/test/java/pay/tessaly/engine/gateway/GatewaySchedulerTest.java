@@ -16,6 +16,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
     private static final class SureLeader implements Leader {
@@ -64,7 +65,8 @@ class GatewaySchedulerTest {
         var capacity = new GatewayCapacity(0);
         var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"), timeouts);
         var scheduler = new GatewayScheduler(loop, gateway, capacity, timeouts, () -> 86_400_000, new Meters(loop));
-        var dispatcher = new CallDispatcher(scheduler, loop, new SureLeader(), () -> FeatureLevel.LATEST, _ -> {});
+        var dispatcher = new CallDispatcher(
+                scheduler, loop, new SureLeader(), () -> FeatureLevel.LATEST, new SpoiledKeys(), _ -> null, _ -> {});
         for (int i = 0; i < 1000; i++) {
             dispatcher.start(new GatewayCall(
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));

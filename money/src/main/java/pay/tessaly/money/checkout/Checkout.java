@@ -308,6 +308,11 @@ public final class Checkout implements Saga {
         return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
     }
 
+    /** Whether the leg's reversal is of its whole capture, which the gateway refunds only once. */
+    public boolean reversesWhole(String seller) {
+        return !steps.reversal(order.legOf(seller)).isReduced();
+    }
+
     private boolean isReversalDue(int leg) {
         return steps.reversal(leg).withheldNext() < sold(leg).split().amount();
     }

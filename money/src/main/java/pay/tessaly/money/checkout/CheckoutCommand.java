@@ -8,6 +8,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Transfer;
 
 /** Everything that can change a checkout shard. */
@@ -295,10 +296,23 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    record KeySpoiled(OperationRef ref, long leftMs) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            SpoiledKeys.note(ref, leftMs).write(out);
+        }
+    }
+
     static CheckoutCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
+            case SpoiledKeys.COMMAND -> new KeySpoiled(OperationRef.read(in), in.number());
             case SUBMIT -> new Submit(in.text(), Order.read(in), in.remaining() > 0 && in.flag());
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));

@@ -25,6 +25,7 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
+import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
@@ -39,6 +40,7 @@ public final class Orchestrator implements SagaStateMachine {
     private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
     private final Ownership ownership;
+    private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
 
     /** Where the records of release 0.2 end. Its checkouts don't hold their {@link Returns}. */
@@ -65,6 +67,7 @@ public final class Orchestrator implements SagaStateMachine {
         return switch (CheckoutCommand.read(command)) {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
                 submit(id, order, provedNew ? null : checkouts.find(id), context);
+            case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
                 // A completion is shown before this commits, so its time must stay that of the decision.
@@ -328,6 +331,11 @@ public final class Orchestrator implements SagaStateMachine {
     }
 
     @Override
+    public SpoiledKeys spoiledKeys() {
+        return spoiledKeys;
+    }
+
+    @Override
     public FeatureLevel level() {
         return level;
     }
@@ -373,6 +381,7 @@ public final class Orchestrator implements SagaStateMachine {
         outbox.write(out);
         if (level.atLeast(FeatureLevel.V0_3)) {
             out.list(watchedHolds, (id, to) -> to.text(id)).number(firstLevelEnd);
+            spoiledKeys.write(out);
         }
     }
 
@@ -384,6 +393,7 @@ public final class Orchestrator implements SagaStateMachine {
         if (level.atLeast(FeatureLevel.V0_3)) {
             watchedHolds.addAll(in.list(Decoder::text));
             endFirstLevelAt(in.number());
+            spoiledKeys.load(in);
         }
     }
 }

@@ -19,11 +19,13 @@ import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
+import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
@@ -34,6 +36,7 @@ public final class Ledger implements SagaStateMachine {
     private final Sagas<Payout> payouts;
     private final Finance finance;
     private final PendingFunds pending;
+    private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
 
     /** For each checkout shard, the number of the last outbox entry that is posted. */
@@ -71,6 +74,7 @@ public final class Ledger implements SagaStateMachine {
             case LedgerCommand.OfFinance asked -> finance.apply(asked.command(), nowMs, effects);
             case LedgerCommand.PayOut payOut -> payOut(payOut, true, nowMs, effects);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
+            case LedgerCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
             case LedgerCommand.Close(long beforeMs) -> {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
@@ -230,6 +234,11 @@ public final class Ledger implements SagaStateMachine {
     }
 
     @Override
+    public SpoiledKeys spoiledKeys() {
+        return spoiledKeys;
+    }
+
+    @Override
     public FeatureLevel level() {
         return level;
     }
@@ -264,6 +273,7 @@ public final class Ledger implements SagaStateMachine {
         out.list(postedUpTo.entrySet(), (mark, to) -> to.number(mark.getKey()).number(mark.getValue()));
         if (level.atLeast(FeatureLevel.V0_3)) {
             pending.write(out.number(journal.closedBeforeMs()));
+            spoiledKeys.write(out);
         }
     }
 
@@ -278,6 +288,7 @@ public final class Ledger implements SagaStateMachine {
         if (level.atLeast(FeatureLevel.V0_3)) {
             journal.closeBefore(in.number());
             pending.load(in);
+            spoiledKeys.load(in);
         }
     }
 }

@@ -10,6 +10,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Transfer;
 
 /** Everything that can change a ledger shard. */
@@ -135,10 +136,23 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    record KeySpoiled(OperationRef ref, long leftMs) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_3;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            SpoiledKeys.note(ref, leftMs).write(out);
+        }
+    }
+
     static LedgerCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
+            case SpoiledKeys.COMMAND -> new KeySpoiled(OperationRef.read(in), in.number());
             case OF_FINANCE -> new OfFinance(FinanceCommand.read(in));
             case POST -> new Post(in.count(), in.number(), in.number(), in.list(Entry::read));
             case PAY_OUT -> PayOut.read(in);

@@ -28,6 +28,8 @@ public interface SagaStateMachine extends Encodable {
 
     void forEachOpenSaga(Consumer<Saga> action);
 
+    SpoiledKeys spoiledKeys();
+
     /** Fills an empty book from its binary form. */
     void load(Decoder in);
 }

@@ -6,6 +6,7 @@ import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.BrokenBounds;
+import pay.tessaly.simulation.payments.CrashedProofs;
 import pay.tessaly.simulation.payments.DeclaredProfile;
 import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
@@ -42,6 +43,24 @@ public final class GatewaySuites {
                                                 .withKeyTtlMs(DAY_MS)
                                                 .withFaultyMs(1),
                                         world -> List.of(new HandedProofs(world))),
+                                6),
+                        new Listed(
+                                new Suite(
+                                        "handed-proofs-short-keys",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(600_000)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new HandedProofs(world))),
+                                3),
+                        new Listed(
+                                new Suite(
+                                        "crashed-proofs",
+                                        time -> Shape.small(time)
+                                                .withShards(1, 1)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new CrashedProofs(world))),
                                 6),
                         new Listed(
                                 new Suite(
