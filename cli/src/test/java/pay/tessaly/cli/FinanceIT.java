@@ -89,6 +89,8 @@ class FinanceIT {
         sell("scheduled", "CHF", List.of("k1", "k2", "k3"));
         market.call("PUT", "/v1/payout-holds/freeze", "{'reason':'an audit'}");
         market.tpay(0, "payout-run", "schedule", "often", "--currency=CHF", "--every-s=1");
+        assertThat(market.tpay(0, "payout-run", "schedules")).contains("often");
+        assertThat(market.tpay(0, "payout-hold", "list", "--all")).contains("freeze");
         JsonNode newest = market.await(
                 "/v1/payout-runs?limit=1", page -> page.at("/runs/0").has("schedule"));
         String run = "/v1/payout-runs/" + newest.at("/runs/0/id").asString();

@@ -52,6 +52,6 @@ public final class PayoutHoldCommands extends RemoteCommand {
 
     @Command(description = "The active holds.")
     void list(@Mixin Whose whose) throws InterruptedException {
-        printAll(whose.holds(), "holds");
+        output.list(remote().get(whose.holds()).path("holds"));
     }
 }

@@ -94,7 +94,7 @@ public final class PayoutRunCommands extends RemoteCommand {
 
     @Command(description = "The active schedules.")
     void schedules() throws InterruptedException {
-        printAll("/v1/payout-schedules", "schedules");
+        output.list(remote().get("/v1/payout-schedules").path("schedules"));
     }
 
     @Command(description = "Stop a schedule, for good.")
