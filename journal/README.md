@@ -20,7 +20,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md) |
 | Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md) |
 | Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md) |
-| Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md) |
+| Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [1,000 machines](thousand-machines.md) |
 | Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md) |
 
 ## Speed
@@ -29,7 +29,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | --- | --- |
 | Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [the figures of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
-| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md) |
+| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md) |
 | The JVM | [Warm-up](warm-up.md), [inlining](inlining.md), [touching the heap](heap-touch.md) |
 | Storage and HTTP | [Commands in the log](commands-in-the-log.md), [the journal's file](journal-file.md), [the indexes' memory](index-memory.md), [HTTP](http.md), [other calls](other-calls.md) |
 

@@ -59,7 +59,7 @@ All runs were at a base of 300, on 32 cores with a load average of 85 to 150.
 | All flows, on a later build | 20 s | 62.3 s | **Fail**: 17 were late. Every other promise held |
 | After proofs were carried across a hand-over | Over 20 s | Over 65 s, and not followed further | **Fail**: 81 were late. One refund that succeeded after its client had given up also counts under `meaning` |
 
-Nothing has fixed the failure, so the pass doesn't answer it. The first three runs needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
+Nothing was fixed between these runs, so the pass doesn't answer the failures. The first three runs needed 42 to 44 s once they served. For the first 35 s of those about 300 outcomes
 stayed unknown. That fits refunds and reversals that meet a stored 500: a new leader outwaits each afresh before it takes a new key. So after a
 crash of every node the minute holds only if they serve within about 16 s. A leader could commit that it has stopped sending, so that a restarted
 node counts the wait from its own start. That [was built later](proofs-after-a-crash.md), and doesn't help a call whose 500 was never seen before the crash.
