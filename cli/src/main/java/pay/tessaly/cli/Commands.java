@@ -15,6 +15,7 @@ import pay.tessaly.cli.finance.PayoutHoldCommands;
 import pay.tessaly.cli.finance.PayoutRunCommands;
 import pay.tessaly.cli.finance.ReconcileCommand;
 import pay.tessaly.cli.finance.VerifyCommand;
+import pay.tessaly.cli.local.RelayCommand;
 import pay.tessaly.cli.operate.CertsCommand;
 import pay.tessaly.cli.operate.ClusterCommand;
 import pay.tessaly.cli.operate.InitCommand;

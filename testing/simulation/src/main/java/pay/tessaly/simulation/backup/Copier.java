@@ -24,6 +24,9 @@ final class Copier {
 
     Copier(World world) {
         this.world = world;
+    }
+
+    void start() {
         later();
     }
 

@@ -29,10 +29,12 @@ public final class EarlyResends extends RestoreScenario {
 
     public EarlyResends(World world) {
         super(world);
+        startBackups();
     }
 
     @Override
     void afterBackup(Copier.Copy copy, Disk backup) {
+        world.gateway().setWeather(Weather.INSTANT);
         submit("sale", "a", "");
         submit("refunded", "b", MANUAL);
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");

@@ -4,10 +4,8 @@ import java.time.Instant;
 import java.util.List;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -17,34 +15,22 @@ import tools.jackson.databind.JsonNode;
  * Restores a backup with two pending legs, which were then refunded in part, released and paid out. The gateway knows
  * nothing of a release, so the seller is in debt, and can't be paid again, until it is sent again.
  */
-public final class LostReleases implements Scenario {
+public final class LostReleases extends RestoreScenario {
     private static final String RELEASE = "/v1/checkouts/called/legs/a/release";
     private static final long DELAY_MS = 30_000;
 
-    private final World world;
-    private final Client client;
-    private final Copier copier;
-
     public LostReleases(World world) {
-        this.world = world;
-        client = world.client();
+        super(world);
         world.gateway().setWeather(Weather.INSTANT);
         Instant payableAt =
                 Instant.ofEpochMilli(Timeline.EPOCH_MS + world.time().nowMs() + DELAY_MS);
         sell("called", "\"payable_on_release\": true");
         sell("timed", "\"payable_at\": \"" + payableAt + '"');
-        copier = new Copier(world);
+        startBackups();
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         expect("succeeded", "PUT", "/v1/checkouts/called/refunds/r?wait=5", "{\"seller\": \"a\", \"amount\": 400}");
         expect("released", "POST", RELEASE, "");
         world.time().passMs(DELAY_MS);

@@ -10,10 +10,8 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
-import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -22,7 +20,7 @@ import pay.tessaly.simulation.world.World;
  * Loses a history that has every kind of payment which a restored cluster could get wrong, and takes the copy through each
  * stage. It does nothing until it is promoted, and moves no new money until an operator resumes it.
  */
-public final class Promotion implements Scenario {
+public final class Promotion extends RestoreScenario {
     private static final String FAILED_SINCE = "/v1/sellers/open/payouts/first";
     private static final String STILL_OWED = "/v1/sellers/owed/payouts/p";
     private static final String PENDING = "/v1/sellers/pending/payouts/p";
@@ -33,19 +31,15 @@ public final class Promotion implements Scenario {
     private static final Response REJECTED = new Response(400, Headers.JSON, new byte[0]);
     private static final long QUIET_MS = 70_000;
 
-    private final World world;
     private final Timeline time;
-    private final Client client;
     private final RestoreSteps steps;
-    private final Copier copier;
     private final Map<String, String> failedRequests = new LinkedHashMap<>();
     private final List<String> writes = new ArrayList<>();
     private int webhooks;
 
     public Promotion(World world) {
-        this.world = world;
+        super(world);
         time = world.time();
-        client = world.client();
         steps = new RestoreSteps(world);
         world.receiveWebhooks((_, respond) -> {
             webhooks++;
@@ -63,18 +57,11 @@ public final class Promotion implements Scenario {
         world.gateway().intercept(request -> request.target().equals("/v1/payouts") ? REJECTED : null);
         client.await("PUT", FAILED_SINCE, PAYOUT);
         client.await("PUT", STILL_OWED, PAYOUT);
-        copier = new Copier(world);
+        startBackups();
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         makeHistoryToLose();
         String lostCursor = client.get("/v1/journal?limit=1000").path("next").asString();
         world.machines().forEach(Machine::kill);

@@ -19,10 +19,12 @@ public final class Resends extends RestoreScenario {
 
     public Resends(World world) {
         super(world);
+        startBackups();
     }
 
     @Override
     void afterBackup(Copier.Copy copy, Disk backup) {
+        world.gateway().setWeather(Weather.INSTANT);
         for (String path : paths("done")) {
             submit(path, 2);
             Violation.unless(status(path + "?wait=3").equals("completed"), "%s didn't complete", path);

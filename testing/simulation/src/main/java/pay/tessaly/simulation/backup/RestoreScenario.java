@@ -1,12 +1,11 @@
 package pay.tessaly.simulation.backup;
 
 import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.World;
 
-/** A story that starts once a backup is taken and the gateway is well. */
+/** A story that starts once a backup is taken. */
 abstract class RestoreScenario implements Scenario {
     final World world;
     final Client client;
@@ -16,6 +15,11 @@ abstract class RestoreScenario implements Scenario {
         this.world = world;
         client = world.client();
         copier = new Copier(world);
+    }
+
+    /** A constructor calls this once all that the backup must hold is saved. */
+    final void startBackups() {
+        copier.start();
     }
 
     abstract void afterBackup(Copier.Copy copy, Disk backup);
@@ -28,8 +32,6 @@ abstract class RestoreScenario implements Scenario {
     @Override
     public final void inspect() {
         Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
-        world.gateway().setWeather(Weather.INSTANT);
-        afterBackup(copy, backup);
+        afterBackup(copy, copier.write(copy));
     }
 }

@@ -4,22 +4,20 @@ import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** Shoppers who waited in the backup, and whose time is up by the restore. One who was charged meanwhile must stay so. */
-public final class RestoredChallenges implements Scenario {
-    private final World world;
+public final class RestoredChallenges extends RestoreScenario {
     private final Map<String, String> pages = new HashMap<>();
-    private final Copier copier;
 
     public RestoredChallenges(World world) {
-        this.world = world;
+        super(world);
         world.gateway().setWeather(Weather.INSTANT);
         for (String id : List.of("charged", "shipped", "late", "gone")) {
             String order = """
@@ -29,18 +27,11 @@ public final class RestoredChallenges implements Scenario {
             pages.put(
                     id, URI.create(waiting.body().at("/action/url").asString()).getPath());
         }
-        copier = new Copier(world);
+        startBackups();
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        var backup = copier.write(copy);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         pass("charged");
         pass("shipped");
         world.client().await("POST", "/v1/checkouts/shipped/capture", "");

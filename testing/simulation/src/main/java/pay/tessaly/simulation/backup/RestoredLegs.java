@@ -12,29 +12,22 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
-import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
-import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
 /** Holds whose legs were captured after the backup. The restored cluster must book each as it was, and move no money again. */
-public final class RestoredLegs implements Scenario {
+public final class RestoredLegs extends RestoreScenario {
     private static final String REDUCED = "{\"amount\": 600, \"fee\": 7, \"tax\": 33}";
     private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "swept", "expired", "delayed");
     private static final Response NOTHING_FOUND =
             new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8));
     private static final long WEEK_MS = 7 * 86_400_000L;
 
-    private final World world;
-    private final Client client;
-    private final Copier copier;
-
     public RestoredLegs(World world) {
-        this.world = world;
-        client = world.client();
+        super(world);
         world.gateway().setWeather(Weather.INSTANT);
         place("expired", "tok");
         world.machines().forEach(Machine::kill);
@@ -43,18 +36,11 @@ public final class RestoredLegs implements Scenario {
         HOLDS.forEach(id -> place(id, "tok"));
         place("undone", "tok_decline_second_capture");
         post("half/legs/b/capture", "");
-        copier = new Copier(world);
+        startBackups();
     }
 
     @Override
-    public String unfinished() {
-        return copier.copies().isEmpty() ? "no backup is taken" : "";
-    }
-
-    @Override
-    public void inspect() {
-        Copier.Copy copy = copier.copies().getFirst();
-        Disk backup = copier.write(copy);
+    void afterBackup(Copier.Copy copy, Disk backup) {
         HOLDS.forEach(id -> post(id + "/legs/a/capture", REDUCED));
         post("resent/legs/b/cancel", "");
         post("resent/legs/c/capture", "");

@@ -47,6 +47,7 @@ public final class Restores implements Scenario {
         time = world.time();
         client = world.client();
         copier = new Copier(world);
+        copier.start();
         steps = new RestoreSteps(world);
         time.repeat(time.between(20, 200), world::isFaulty, () -> {
             int first = time.random().nextInt(SELLERS.size() - 1);

@@ -3,12 +3,10 @@ package pay.tessaly.simulation.script;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.APPEND;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.EXCLUDED;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import pay.tessaly.cluster.placement.ReplicaStatus;
-import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Reply;
@@ -31,14 +29,14 @@ public final class Absences implements Scenario {
 
     private final World world;
     private final Stage stage;
-    private final List<String> saved = new ArrayList<>();
-    private int attempts;
+    private final Saves saves;
 
     private record Cast(Machine leader, Machine survivor, Machine absent) {}
 
     public Absences(World world) {
         this.world = world;
         stage = new Stage(world);
+        saves = new Saves(world, "absence");
     }
 
     @Override
@@ -58,9 +56,7 @@ public final class Absences implements Scenario {
         world.time().any(scripts).run();
         stage.letThrough(_ -> true);
         stage.keepInformed(_ -> true);
-        Reply last = world.client().await("PUT", "/v1/checkouts/afterwards", Probe.CHECKOUT);
-        Violation.unless(last.isSuccess(), "a checkout wasn't saved: %s", last);
-        saved.forEach(world.client()::get);
+        saves.requireKept();
     }
 
     /** The leader's first mark reaches nobody, and the other two go on. Its word must then excuse nobody. */
@@ -112,7 +108,7 @@ public final class Absences implements Scenario {
         stage.passMs(ELECTION_MS);
         stage.letThrough(message -> !message.involves(cast.survivor));
         tryToSave(cast.leader);
-        Violation.unless(!saved.isEmpty(), "the replica that returned doesn't count: %s", world);
+        Violation.unless(!saves.paths().isEmpty(), "the replica that returned doesn't count: %s", world);
         rollBack(cast.leader, oldDisk, cast.survivor);
         world.time().count("old disks that say out", 1);
     }
@@ -150,14 +146,11 @@ public final class Absences implements Scenario {
                 || (message.kind() == APPEND && message.to() == cast.absent);
         takeOut(cast, unawares);
         int replicaId = stage.shard().replicaIdOf(from.name());
-        Machine spare = world.addMachine();
-        spare.start();
-        stage.await(() -> world.placement().orElseThrow().member(spare.name()) != null, "a new node to join");
-        stage.keepInformed(machine -> machine != uninformed || !hasMoved(replicaId));
-        stage.letThrough(message -> unawares.test(message) && !(hasMoved(replicaId) && message.involves(uninformed)));
-        world.client().insist("PUT", "/v1/cluster/nodes/" + from + "/drain", "", _ -> {});
-        world.time().passUntil(() -> hasMoved(replicaId), 60_000);
-        Violation.unless(hasMoved(replicaId), "the seat never moved: %s", world);
+        stage.addSpare();
+        stage.keepInformed(machine -> machine != uninformed || !stage.hasMoved(replicaId));
+        stage.letThrough(
+                message -> unawares.test(message) && !(stage.hasMoved(replicaId) && message.involves(uninformed)));
+        stage.move(from, replicaId);
         return world.machine(stage.shard().node(replicaId));
     }
 
@@ -168,10 +161,6 @@ public final class Absences implements Scenario {
         stage.passMs(ELECTION_MS);
         Reply forced = world.client().await("POST", "/v1/cluster/nodes/" + heir + "/start-without", "");
         Violation.unless(forced.isSuccess(), "the operator was refused: %s", forced);
-    }
-
-    private boolean hasMoved(int replicaId) {
-        return stage.shard().assignments().get(replicaId).epoch() > 1;
     }
 
     private void expectWaiting(Machine heir, String otherwise) {
@@ -191,12 +180,7 @@ public final class Absences implements Scenario {
     }
 
     private void tryToSave(Machine at) {
-        String path = "/v1/checkouts/absence" + attempts++;
-        world.client().call(at, "PUT", path, Probe.CHECKOUT, reply -> {
-            if (reply.isSuccess()) {
-                saved.add(path);
-            }
-        });
+        saves.submit(at);
         stage.passMs(2 * ELECTION_MS);
     }
 
@@ -206,7 +190,7 @@ public final class Absences implements Scenario {
         machine.replaceDisk(oldDisk);
         machine.start();
         stage.passMs(2 * ELECTION_MS);
-        for (String path : saved) {
+        for (String path : saves.paths()) {
             world.client()
                     .call(
                             onlyPeer,

@@ -5,15 +5,12 @@ import static pay.tessaly.simulation.script.PeerMessage.Kind.APPENDED;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.EXCLUDED;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.FLOOR;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
-import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
-import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -28,14 +25,14 @@ public final class FiveCloseCalls implements Scenario {
 
     private final World world;
     private final Stage stage;
-    private final List<String> saved = new ArrayList<>();
-    private int attempts;
+    private final Saves saves;
 
     private record Cast(Machine leader, Machine a, Machine b, Machine c, Machine d) {}
 
     public FiveCloseCalls(World world) {
         this.world = world;
         stage = new Stage(world);
+        saves = new Saves(world, "close-call");
     }
 
     @Override
@@ -57,16 +54,14 @@ public final class FiveCloseCalls implements Scenario {
         world.time().any(scripts).run();
         stage.letThrough(_ -> true);
         stage.keepInformed(_ -> true);
-        Reply last = world.client().await("PUT", "/v1/checkouts/afterwards", Probe.CHECKOUT);
-        Violation.unless(last.isSuccess(), "a checkout wasn't saved: %s", last);
-        saved.forEach(world.client()::get);
+        saves.requireKept();
     }
 
     /** A replica acknowledges an entry and forgets it. It hears three peers that lack it, and then the leader commits. */
     private void acknowledgementAtTheSilentPeer(Cast cast) {
         MemoryDisk oldDisk = cast.a.disk().copy();
         stage.letThrough(message -> message.entries().isEmpty() || message.to() == cast.a);
-        submit(cast.leader);
+        saves.submit(cast.leader);
         PeerMessage append = stage.next(message ->
                 message.is(APPEND, cast.leader, cast.b) && !message.entries().isEmpty());
         Runnable release = holdTimers(cast.leader, cast.b, cast.c, cast.d);
@@ -141,8 +136,8 @@ public final class FiveCloseCalls implements Scenario {
     private void commitAheadOfTheLeadersDisk(Cast cast) {
         stage.letThrough(message -> message.isAmong(cast.leader, cast.a, cast.b));
         cast.leader.delayLogWrites(200);
-        submit(cast.leader);
-        stage.await(() -> !saved.isEmpty(), "a commit");
+        saves.submit(cast.leader);
+        stage.await(() -> !saves.paths().isEmpty(), "a commit");
         cast.leader.cutPower();
         cast.leader.delayLogWrites(0);
         List.of(cast.a, cast.b).forEach(Machine::wipe);
@@ -160,14 +155,11 @@ public final class FiveCloseCalls implements Scenario {
     /** Only one peer learns of a move. The old host could start again on a leader's offer that this peer had no part in. */
     private void oneWitness(Cast cast) {
         int replicaId = stage.shard().replicaIdOf(cast.a.name());
-        Machine spare = world.addMachine();
-        spare.start();
-        stage.await(() -> world.placement().orElseThrow().member(spare.name()) != null, "a new node to join");
+        Machine spare = stage.addSpare();
         List<Machine> informed = List.of(cast.a, cast.b, spare);
-        stage.keepInformed(machine -> !hasMoved(replicaId) || informed.contains(machine));
-        stage.letThrough(message -> !hasMoved(replicaId) || informed.contains(message.to()));
-        world.client().insist("PUT", "/v1/cluster/nodes/" + cast.a + "/drain", "", _ -> {});
-        Violation.unless(world.time().passUntil(() -> hasMoved(replicaId), 60_000), "the seat never moved: %s", world);
+        stage.keepInformed(machine -> !stage.hasMoved(replicaId) || informed.contains(machine));
+        stage.letThrough(message -> !stage.hasMoved(replicaId) || informed.contains(message.to()));
+        stage.move(cast.a, replicaId);
         stage.passMs(2 * ELECTION_MS);
         ReplicaStatus heir = spare.node().view().replicas().get(Stage.SHARD);
         Violation.unless(
@@ -175,10 +167,6 @@ public final class FiveCloseCalls implements Scenario {
                 "a seat's new host inherited with one witness: %s",
                 world);
         world.time().count("moves with one witness", 1);
-    }
-
-    private boolean hasMoved(int replicaId) {
-        return stage.shard().assignments().get(replicaId).epoch() > 1;
     }
 
     private static Runnable holdTimers(Machine... machines) {
@@ -192,17 +180,8 @@ public final class FiveCloseCalls implements Scenario {
     }
 
     private void save(Machine at) {
-        int before = saved.size();
-        submit(at);
-        stage.await(() -> saved.size() > before, "a commit");
-    }
-
-    private void submit(Machine at) {
-        String path = "/v1/checkouts/close-call" + attempts++;
-        world.client().call(at, "PUT", path, Probe.CHECKOUT, reply -> {
-            if (reply.isSuccess()) {
-                saved.add(path);
-            }
-        });
+        int before = saves.paths().size();
+        saves.submit(at);
+        stage.await(() -> saves.paths().size() > before, "a commit");
     }
 }

@@ -149,6 +149,23 @@ final class Stage {
         return world.placement().orElseThrow().shard(SHARD);
     }
 
+    Machine addSpare() {
+        Machine spare = world.addMachine();
+        spare.start();
+        await(() -> world.placement().orElseThrow().member(spare.name()) != null, "a new node to join");
+        return spare;
+    }
+
+    boolean hasMoved(int replicaId) {
+        return shard().assignments().get(replicaId).epoch() > 1;
+    }
+
+    /** Drains a node, and waits until its replica has another. */
+    void move(Machine from, int replicaId) {
+        world.client().insist("PUT", "/v1/cluster/nodes/" + from + "/drain", "", _ -> {});
+        Violation.unless(time.passUntil(() -> hasMoved(replicaId), 60_000), "the replica never moved: %s", world);
+    }
+
     static boolean leads(Machine machine) {
         return replicaOf(machine).anyMatch(Inspection::leading);
     }
