@@ -101,17 +101,11 @@ drill_restart() {
 }
 
 drill_failover() {
-  local relays=()
-  relayed=1
-  for node in 1 2 3; do
-    taskset -c "$TOOL_CPUS" node "$scripts/relay.mjs" "$(advertised_port "$node")" "$(listen_port "$node")" \
-      "127.0.0.1:$(advertised_port 3)" &
-    relays+=($!)
-  done
+  start_relay 3
   found_cluster 3
   start_sale $((WARM_S + 3 * HOLD_S)) $((WARM_S + 2 * HOLD_S + 8)) 1 2 3
-  strike 0 "cut off" kill -USR2 "${relays[@]}"
-  kill -USR2 "${relays[@]}"
+  strike 0 "cut off" cut_off 3
+  reconnect
   strike 1 "frozen" kill -STOP "${pids[3]}"
   kill -CONT "${pids[3]}"
   strike 2 "killed" stop_nodes KILL 3

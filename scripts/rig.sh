@@ -15,6 +15,8 @@ gateway=http://127.0.0.1:$PORT
 clean_up() {
   # shellcheck disable=SC2046
   kill -9 $(jobs -p) 2>/dev/null || true
+  # The relay is no job, and ends with its input.
+  [[ -z ${relay_input:-} ]] || exec {relay_input}>&-
   wait 2>/dev/null
   [[ -z ${KEEP:-} ]] || { mkdir -p "$KEEP" && cp "$folder"/*.* "$KEEP"; }
   rm -rf "$folder"
@@ -24,7 +26,7 @@ trap clean_up EXIT
 url() { echo "http://127.0.0.1:$((PORT + $1))"; }
 urls() { for node; do url "$node"; done | paste -sd,; }
 listen_port() { echo $((PORT + 300 + $1)); }
-advertised_port() { echo $((PORT + ${relayed:-0} * 300 + 300 + $1)); }
+advertised_port() { echo $((PORT + ${relayed:-0} * 100 + 300 + $1)); }
 cluster() { taskset -c "$TOOL_CPUS" "$tpay" cluster "$@" --url "$(urls 1 2 3)"; }
 cluster_json() { curl -sf -m 5 -H "authorization: Bearer $TPAY_ADMIN_KEY" "$(url "${1:-1}")/v1/cluster"; }
 
@@ -39,7 +41,19 @@ start_node() {
     --join "127.0.0.1:$(advertised_port 1),127.0.0.1:$(advertised_port 2)" ${node_flags[$node]:-} \
     >>"$folder/n$node.log" 2>&1 &
   pids[$node]=$!
+  echo $! >"$folder/n$node.pid"
 }
+
+# start_relay NODES: sends the traffic between nodes that start later through `tpay relay`.
+start_relay() {
+  relayed=1
+  "$tpay" --version >/dev/null
+  # shellcheck disable=SC2046
+  exec {relay_input}> >(exec taskset -c "$TOOL_CPUS" "$tpay" relay --first-port $((PORT + 100)) $(seq -f "$folder/n%g.pid" "$1"))
+}
+
+cut_off() { echo "$1" >&"$relay_input"; }
+reconnect() { cut_off 0; }
 
 start_nodes() { for node; do start_node "$node"; done; }
 

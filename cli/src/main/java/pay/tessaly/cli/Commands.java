@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import java.util.List;
+import pay.tessaly.cli.local.RelayCommand;
 import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.backup.BackupCommand;
 import pay.tessaly.cli.backup.PromoteCommand;
@@ -77,7 +78,7 @@ final class Commands {
                     RestoreCommand.class,
                     PromoteCommand.class,
                     RecoverCommand.class),
-            new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class));
+            new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class, RelayCommand.class));
 
     private Commands() {}
 
