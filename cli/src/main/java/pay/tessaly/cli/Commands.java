@@ -1,7 +1,6 @@
 package pay.tessaly.cli;
 
 import java.util.List;
-import pay.tessaly.cli.local.RelayCommand;
 import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.backup.BackupCommand;
 import pay.tessaly.cli.backup.PromoteCommand;

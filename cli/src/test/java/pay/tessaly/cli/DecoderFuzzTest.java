@@ -21,7 +21,7 @@ import pay.tessaly.base.MalformedException;
 class DecoderFuzzTest {
     private static final int INPUTS = 5000;
     /** A reader may refuse one form of key before it reads a byte. */
-    private static final List<String> KEYS = List.of("owner/id", "owner/id#seller#end");
+    private static final List<String> KEYS = List.of("owner/id", "owner#seller#end");
 
     static Stream<Method> decoders() {
         List<Method> found = new ClassFileImporter()

@@ -3,6 +3,7 @@ package pay.tessaly.money.saga;
 import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
 
 /** A checkout, refund or payout. Its binary form leaves out its key, which is stored beside it. */
 public interface Saga extends Encodable, Reply {
@@ -50,6 +51,9 @@ public interface Saga extends Encodable, Reply {
     }
 
     static String ownerOf(String key) {
+        if (!hasOwner(key)) {
+            throw new MalformedException("expected the key of a refund or payout, found " + key);
+        }
         return key.substring(0, key.indexOf('/'));
     }
 
