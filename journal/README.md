@@ -37,7 +37,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 
 | Subject | Entries |
 | --- | --- |
-| Tests | [The simulation](simulation.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md) |
+| Tests | [The simulation](simulation.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the harness](test-harness.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md) |
 | Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md) |
 
 ## Reading older entries
