@@ -8,15 +8,20 @@ source for the form of its record, and the product's for flags and field names.
 node testing/blackbox/run.mjs [--seed N] [--only SCENARIO] [--at-once N] [--round-trip MS] [--upgrade-from FOLDER_OF_JARS]   # Linux, Node.js 20 and `ss`
 ```
 
-Twelve clusters run side by side (on 8 cores, give `--at-once 3`), each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
+Sixteen clusters run side by side (on 8 cores, give `--at-once 1`), each with its own gateway and 110 checkouts a second, plus cancels, manual captures, short
 timeouts, duplicates, racing refunds and payouts, reads, and 14 holds a second that stay open for up to a minute. Every attempt goes to a random node and is recorded. A tenth
 of the gateway's calls are dropped, held up or answered 500. The seed fixes the payments and the victims, not the timing.
 In all but the two restores, 14 readers page through the whole journal, statements and checkouts' entries, each page at a random node.
 With `--upgrade-from`, `callbacks`, `rolling`, `upgrade` and `old-backup` start on that build, and each node that restarts comes back on this one.
-The last two need it. `--round-trip` delays all bytes between nodes.
+The last two need it. `five`, `growing`, `overlaps`, `overload`, `dead-peer` and, once upgraded, `upgrade` also have 9 orders a second each
+of per-leg capture, pending funds and 3-D Secure. `--round-trip` delays all bytes between nodes.
 
 | Scenario | Faults |
 | --- | --- |
+| `five` | Five nodes with the default replicas. Two are frozen; two are wiped; three commit alone and two of those are wiped; all are killed and two return on old disks; one restarts beside a dead one, and beside two that died 21 s and 30 s before |
+| `growing` | Two nodes join three, and the shards split by themselves, then twice on request. During a split its leader is killed, its leader is wiped, and all are killed |
+| `overlaps` | Six times a leader goes unheard for 200 to 600 ms, and is then killed, wiped or frozen |
+| `overload` | 350 more checkouts a second meet a gateway of 900 calls a second, and a kill. Then 600 more meet four stalls of a majority. Each crowd must get some 429s |
 | `callbacks` | 95% of captures are `pending`, for 400 ms at the median. A leader is killed, frozen, deaf, mute and stopped by SIGTERM, and then all are killed, among planted breaks and chargebacks. Each fault must meet a checkout with one capture settled and another pending. Then four stalls of 250 ms |
 | `crashes` | A freeze in a 30% brownout; an empty disk; an old disk; all nodes killed at once |
 | `partitions` | Through TCP relays: a node is deaf; is mute; one link loses one direction; a node is cut off. Held bytes arrive at the heal |
@@ -25,7 +30,7 @@ The last two need it. `--round-trip` delays all bytes between nodes.
 | `finance` | Two payout runs, each with a kill; 20 planted breaks, 100 chargebacks and 20 returned payouts |
 | `restore`, `old-backup` | A backup under load, chargebacks and returns, the loss of the cluster, `restore`, `promote` and at once a kill, clients that send everything again, and `recover` to its finish |
 | `dead-peer` | Beside a dead node, one is stopped at once and one is wiped 20 s later. Then all crash, two return, and `start-without` |
-| `upgrade` | One node goes to the new build and back, then all are upgraded, among rows that the old build can't book. The old build must then refuse the folder. Then all are killed |
+| `upgrade` | One node goes to the new build and back, then all are upgraded, among rows that the old build can't book. The old build must then refuse the folder. Then all are killed, and again during a split |
 | `late-facts` | Every kind, whole and in part, also on open checkouts. One node or all are killed just after a late failure's only callback is acknowledged |
 | `rolling` | Each node is restarted in turn, two by SIGTERM and one by a kill. |
 
@@ -51,6 +56,10 @@ full run fails unless every one of them notices.
 | `already_paid`, `never_made` | The gateway paid it and the break is the right one, or it hadn't made it. Either way it is neither saved nor in the journal |
 | A restored copy | Until `promote` no write reaches the gateway, no webhook is sent and no work is taken. Until `--resume` no refund or payout is made. A lost cursor gets 410 |
 | Holds | One stays `authorized` until a client asks otherwise, and ends 7 days after its creation |
+| Legs | Each answer foretells the leg's end, also when calls race. A leg is captured once, after its call and before it reads `captured`, with its share of fee and tax and one event. The rest of the hold is voided |
+| Pending funds | Until the release a leg adds nothing to the payable balance. The release comes once, with one event, never before its call or time, and reads the same ever after |
+| 3-D Secure | No capture without a pass before `expires_at`; no timeout before it; one event for each step |
+| A final checkout | Only `refunded`, `charged_back` and `version` change, never the amounts alone, and `refunded` is the sum of its refunds |
 | Restored keys | Each gets 401 at every node until it is reinstated, and one that was revoked after the backup stays out |
 | 5 Payouts | In journal order no reservation leaves a debt, and none fails while its funds were surely there |
 | Cancel, capture | The answer foretells the end |
@@ -70,8 +79,8 @@ full run fails unless every one of them notices.
 A restore takes back the answers since its backup, so those count as unknown. A checkout or refund with an unmatched break from
 that time is excused from "a final status is true" and, if it is a checkout, from "the right entries": 23 of 3,495 in run 7.
 
-**Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, a gateway that
-throttles, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
+**Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, the new order types across a restore,
+3-D Secure on a manual checkout, an unreported pass at a throttling gateway, the amount of `charged_back`, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
 schedules, a hold on all sellers, the rounding of partial refunds, and the console. Nor are these, which the simulation
 or an integration test has: a gateway that rejects a call for good, a gateway's new address, `--accept-data-loss`, callbacks
 before a restored cluster has its secret, and an id that is used for another amount after a restore. Its load is too light
@@ -170,6 +179,30 @@ the tests that their authors had changed found two more. Run 33, after commits h
 **One limit of this check is looser.** After a restore, a hold's cancel gets 503 for 65 s, where 0.2.2 took 34, so 24 holds of run 31 ended over 60 s
 after they were sent again. Promise 2 counts from an accepted cancel. Such a cancel must now be accepted within 85 s, and every other checkout keeps its 60.
 
+## The rest of 0.3.0
+
+A checker that had written none of the product extended the check from the manual, and played run 36. It read the product's source only afterwards, to explain 14.
+
+14. **With five replicas, "over 20 s" was too soon for a third crash.** Two nodes died, and a third was killed 21.1 s later and restarted at once. Every shard that
+    holds payments stayed down until the dead returned, 32 s later. Nothing was lost. The shards began to take the first node out at 20.0 s and the second at 20.5 to 20.9 s, and three had not got that far.
+    It was not fixed when this was written, and `five` keeps its 21 s.
+
+Both the gateway's limit and the cluster's own refused work in `overload`: 11,242 and 197 times. No payment was final late.
+
+The check had one false alarm, three times: the cancel of a leg that was already `declined` gets 200 and changes nothing. It now accepts just that answer.
+After the run, `five` gained the step in which three nodes commit alone and the crash after 30 s, and reading the gateway's record stopped holding the shoppers up. No limit changed.
+
+| Changed test | Verdict |
+| --- | --- |
+| `WaitingCrowd` | Looser: after 3 of 4 seeds failed, its check of unreported passes moved to before the gateway's limit |
+| `EarlyCompletionCalls` | Looser: it took either version at any time, so one could move backward |
+| `Subscribers` | Looser: after any event that names a checkout, it ignored that checkout's version and returned amounts |
+| `ReconcileIT` | Stricter on the exit status, but no longer gives a file while a gateway is overdrawn |
+| `ack-before-fsync` | A grosser bug than before, since votes and restart reports skip the fsync too. No planted bug has only a follower's early answer |
+| `ReplicasAgree` | As strict: it skips only a replica that unloaded itself while it was being sampled |
+| `Shoppers`, `Model`, `FinanceIT`, `Fence` | As strict. With three replicas `Model` demands the same two live peers |
+| `early-resend`, `RetiredCallbackSecretTest`, `FailingRelay`, `FailingNodeIT`, `BrokenBounds` | Stricter |
+
 ## Runs
 
 The machine had 32 cores and was shared; the check had 16 of them at most, and 8 in runs 11 to 17. In runs 18 to 26 it had all 32 to itself,
@@ -213,6 +246,7 @@ unpushed commits on top of the one named.
 | 33 | 4ab505f, likewise | 1515 | `upgrade` | about 80 | Finding 13. Nothing else broken in 14,081 payments, so 10 is cured |
 | 34 | a0e83ef, likewise | 1515 | `upgrade` | 30 to 65 | None broken in 11,797 payments |
 | 35 | d078c0f, likewise | 1507 | all, 2 at once on each of six 8-core machines | not noted | 1 false alarm in 110,752 payments: the check had itself ended a payout with `recover --fail`, and then looked for the gateway's decline. It now requires `declined` of just those |
+| 36 | cfaf135, upgraded from 0.2.2, 30 ms apart | 1616 | `overlaps`, `growing`, `five`, `overload`, `upgrade`, `dead-peer`, 2 at once | 38 to 100 | Failed: finding 14, three false alarms, and each scenario left out 7 to 41% of its shoppers. Nothing else broken in 91,561 payments |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { Dice, isOk, isRefusal, isUnknown, sleep, until } from "./tools.mjs";
 
-/** @import { Entry, Line, Page, Reading } from "./types.js" */
+/** @import { Balances, Entry, Line, Page, Reading } from "./types.js" */
 
 const PAGE_WITHIN_S = 90;
 
@@ -10,6 +10,9 @@ export const digestOf = (entries) =>
   createHash("md5")
     .update(JSON.stringify(entries.map(({ balance, payable_change, ...entry }) => entry)))
     .digest("base64");
+
+/** Release 0.2 has no pending funds. @param {Balances} balances */
+const withPending = (balances) => ({ pending: 0, ...balances });
 
 /** Readers of the whole journal, of statements and of checkouts' entries. Every page comes from a random node. */
 export class Accountants {
@@ -88,8 +91,10 @@ export class Accountants {
       if (isRefusal(reply) || isUnknown(reply)) return undefined;
       if (!isOk(reply)) throw new Error(`${target}: ${reply.status} ${JSON.stringify(reply.answer)}`);
       /** @type {Page & {entries: (Entry & Line)[], next: string}} */
-      const { entries, next, more, final, opening, closing, total_entries } = reply.answer;
-      const lines = opening && entries.map(({ payable_change, balance }) => ({ payable_change, balance }));
+      const { entries, next, more, final, total_entries } = reply.answer;
+      const [opening, closing] = [reply.answer.opening, reply.answer.closing].map((each) => each && withPending(each));
+      const lines =
+        opening && entries.map(({ payable_change, balance }) => ({ payable_change, balance: withPending(balance) }));
       const shown = { ids: entries.map(({ id }) => id), digest: digestOf(entries), lines };
       const { sent, done } = reply;
       return { page: { sent, done, followed, ...shown, more, final, opening, closing, total_entries }, next };

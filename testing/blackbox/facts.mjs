@@ -1,5 +1,5 @@
 import { LONGEST_HOLD_MS } from "./weather.mjs";
-import { group, isFinal, isOk, isRefusal, sum } from "./tools.mjs";
+import { group, isFinal, isOk, isRefusal, legIn, sum } from "./tools.mjs";
 
 /** @import { Answer, Call, Entry, Evidence } from "./types.js" */
 
@@ -31,7 +31,7 @@ export class Facts {
     );
     this.callsOn = group(this.calls, ({ path }) => path);
     this.entriesOf = group(
-      evidence.journal.filter(({ kind }) => !UNASKED.test(kind)),
+      evidence.journal.filter(({ kind }) => !UNASKED.test(kind) && !kind.startsWith("funds_")),
       pathOf,
     );
     this.operationsOf = group(evidence.operations, pathOf);
@@ -59,16 +59,40 @@ export class Facts {
     return firstDone(this.callsOn(path).filter((call) => isOk(call) && test(call.answer)));
   }
 
-  /** When a client first sent this. @param {string | undefined} path @param {string} verb */
-  asked(path, verb) {
-    const calls = this.callsOn(path).filter((call) => call.verb === verb && !isRefusal(call));
+  /** When a client first sent this. @param {string | undefined} path @param {string} verb @param {string} [seller] */
+  asked(path, verb, seller) {
+    const calls = this.callsOn(path).filter(
+      (call) => call.verb === verb && !isRefusal(call) && (!seller || call.seller === seller),
+    );
     return Math.min(...calls.map(({ sent }) => sent));
+  }
+
+  /** A checkout's legs that have a sale, with the amounts that it goes by. @param {Answer | undefined} checkout */
+  soldLegs(checkout) {
+    const { per_leg, status, legs = [] } = checkout ?? {};
+    const sold = legs.filter((leg) => (per_leg ? leg.status === "captured" : status === "completed"));
+    return sold.map((leg) => ({ ...leg, ...leg.capture }));
+  }
+
+  /** The times between which clients know that a leg's funds were released. @param {string} funds their path */
+  releasedWithin(funds) {
+    const [path = "", seller] = funds.replace(/\/funds$/, "").split("/legs/");
+    const due = Date.parse(legIn(this.evidence.finals[path], seller)?.payable_at ?? "") || Infinity;
+    const latest = this.heard(funds, ({ status }) => status === "released");
+    return { earliest: Math.min(due, this.asked(funds, "release")), latest };
   }
 
   /** The times between which clients know that an entry was posted. @param {Entry} entry */
   postedWithin(entry) {
     if (UNASKED.test(entry.kind) || entry.kind === "payout_returned") return { earliest: -Infinity, latest: Infinity };
     const path = pathOf(entry);
+    if (entry.kind === "funds_released") return this.releasedWithin(`${path}/legs/${entry.seller}/funds`);
+    // These also come with refunds and chargebacks.
+    if (entry.kind.startsWith("funds_")) return { earliest: this.asked(path, "put"), latest: Infinity };
+    if (entry.kind === "sale" && this.evidence.finals[path ?? ""]?.per_leg) {
+      const latest = this.heard(path, (answer) => legIn(answer, entry.seller)?.status === "captured");
+      return { earliest: this.asked(path, "leg-capture", entry.seller), latest };
+    }
     const run = this.evidence.runs.find(({ id }) => entry.payout === `run-${id}`);
     const latest = entry.kind === "payout_reserved" ? this.heard(path, () => true) : this.heard(path);
     return { earliest: run?.started ?? this.asked(path, "put"), latest };

@@ -4,6 +4,7 @@ import { FEED_PROMISES } from "./promises/feeds.mjs";
 import { GATEWAY_PROMISES } from "./promises/gateway.mjs";
 import { LATE_FACT_PROMISES } from "./promises/late-facts.mjs";
 import { LEDGER_PROMISES } from "./promises/ledger.mjs";
+import { MARKETPLACE_PROMISES } from "./promises/marketplace.mjs";
 import { READING_PROMISES } from "./promises/readings.mjs";
 
 /** @import { Evidence, Pledge, Verdict } from "./types.js" */
@@ -15,6 +16,7 @@ export const PROMISES = [
   ...GATEWAY_PROMISES,
   ...LATE_FACT_PROMISES,
   ...LEDGER_PROMISES,
+  ...MARKETPLACE_PROMISES,
   ...READING_PROMISES,
   ...FEED_PROMISES,
 ];

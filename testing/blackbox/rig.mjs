@@ -7,10 +7,12 @@ import { Relays } from "./relays.mjs";
 import { isOk, request, sleep, until } from "./tools.mjs";
 
 /** @typedef {import("node:child_process").ChildProcess} Child */
-/** @typedef {{kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
+/** @typedef {{id: number, splitting_from?: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
 
 export const TPAY = fileURLToPath(new URL("../../tpay", import.meta.url));
 const PORTS = { gateway: 9400, http: 9410, listen: 9420, relay: 9430, webhook: 9440 };
+const javaOptions = (/** @type {number} */ cores) =>
+  `-XX:ActiveProcessorCount=${cores} -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1`;
 const secret = () => randomBytes(24).toString("base64");
 
 /** One cluster and its gateway, as real processes. Nodes are named n1, n2 and so on. */
@@ -21,7 +23,7 @@ export class Rig {
   webhookPort = PORTS.webhook;
   env = {
     ...process.env,
-    TPAY_JAVA_OPTS: "-XX:ActiveProcessorCount=2 -Xmx600m -Xmn200m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1",
+    TPAY_JAVA_OPTS: javaOptions(2),
     TPAY_KEY: "",
     TPAY_ADMIN_KEY: secret(),
     TPAY_CLUSTER_SECRET: secret(),
@@ -36,6 +38,7 @@ export class Rig {
   deaths = [];
   /** @type {Relays | undefined} */
   relays;
+  replicas = 3;
 
   /** @param {string} folder @param {string} oldBuild the jars that it is founded on, if not this build's @param {number} roundTripMs */
   constructor(folder, oldBuild, roundTripMs) {
@@ -59,8 +62,11 @@ export class Rig {
   /** @param {string} name */
   advertised = (name) => `${this.host}:${this.port(name, this.relays ? "relay" : "listen")}`;
 
-  /** @param {number} count @param {boolean} relayed @param {number} seed */
-  async found(count, relayed, seed) {
+  /** @param {import("./scenarios.mjs").Scenario} scenario @param {number} seed */
+  async found({ nodes: count, relayed, grows }, seed) {
+    if (count >= 5) this.replicas = 5;
+    // Five nodes of four cores suit twice the shards of three.
+    if (grows) this.env.TPAY_JAVA_OPTS = javaOptions(4);
     const names = Array.from({ length: count }, (_, index) => `n${index + 1}`);
     if (relayed || this.roundTripMs > 0) this.relays = new Relays(this.host, this.roundTripMs / 2);
     const listen = `${this.host}:${PORTS.gateway}`;
@@ -79,7 +85,7 @@ export class Rig {
       this.oldBuild,
       "init",
       `--nodes=${count}`,
-      "--checkout-shards=6",
+      ...(grows ? [] : ["--checkout-shards=6"]),
       "--ledger-shards=4",
       "--timeout=90",
     );
@@ -184,13 +190,16 @@ export class Rig {
     return (await this.api("GET", "/v1/cluster")).shards;
   }
 
-  /** Waits for three current replicas of every shard, after which one may be damaged again. */
+  /** Waits until all replicas of every shard are current, after which some may be damaged again. */
   async whole() {
     await Promise.all(this.names().map((name) => this.answers(name, "/readyz")));
-    await until("every shard has a leader and three current replicas on three nodes", 60, async () =>
+    await until(`every shard has a leader and current replicas on ${this.replicas} nodes`, 60, async () =>
       (await this.shards()).every(
         ({ leader, move, replicas, replica_states }) =>
-          leader && !move && new Set(replicas).size === 3 && replica_states.every((state) => state === "current"),
+          leader &&
+          !move &&
+          new Set(replicas).size === this.replicas &&
+          replica_states.every((state) => state === "current"),
       ),
     );
     this.log("whole");

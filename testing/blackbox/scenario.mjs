@@ -1,5 +1,6 @@
 // One scenario, in a process of its own. It sends its verdicts to run.mjs.
 import { mkdirSync, writeFileSync } from "node:fs";
+import { loadavg } from "node:os";
 import { judge } from "./judge.mjs";
 import { Rig } from "./rig.mjs";
 import { Stage } from "./stage.mjs";
@@ -20,5 +21,6 @@ const [answered, refused, unknown] = [isOk, isRefusal, isUnknown].map((test) => 
 const summary =
   `${stage.traffic.arrivals} shoppers (${stage.traffic.leftOut} left out); ` +
   `${Object.keys(finals).length} payments saved; calls: ${answered} answered, ${refused} refused, ${unknown} unknown; ` +
-  `${operations.length} gateway operations; ${breaks.length} breaks; ${readings.length} lists of entries read`;
+  `${operations.length} gateway operations; ${breaks.length} breaks; ${readings.length} lists of entries read; ` +
+  `load average ${Math.round(loadavg()[0] ?? 0)}`;
 process.send?.({ summary, verdicts }, () => process.exit(0));

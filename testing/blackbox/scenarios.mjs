@@ -1,7 +1,10 @@
 // What is done to each cluster while the traffic runs and the gateway misbehaves.
 import { cpSync, rmSync } from "node:fs";
 import { deadPeer } from "./dead-peer.mjs";
-import { lateFacts } from "./late-facts.mjs";
+import { five } from "./five.mjs";
+import { growing } from "./growing.mjs";
+import { addRows, lateFacts } from "./late-facts.mjs";
+import { overload } from "./overload.mjs";
 import { restore } from "./restore.mjs";
 import { group, isRefusal, now, sleep, until } from "./tools.mjs";
 import { upgrade } from "./upgrade.mjs";
@@ -250,15 +253,52 @@ async function callbacks(stage) {
   });
 }
 
+/** Leaders go on calling the gateway and answering while nothing of theirs can commit, and are then lost. @param {Stage} stage */
+async function overlaps(stage) {
+  const { rig, dice, step } = stage;
+  /** @type {Record<string, (victim: string) => Promise<unknown>>} */
+  const ends = {
+    "is killed": (victim) => rig.bounce(victim),
+    "loses its disk": (victim) =>
+      rig.bounce(victim, async () => rmSync(`${rig.dataFolder}/${victim}`, { recursive: true })),
+    "is frozen until it is deposed": async (victim) => {
+      rig.signal(victim, "SIGSTOP");
+      await sleep(3000);
+      rig.signal(victim, "SIGCONT");
+    },
+  };
+  for (const [name, end] of [...Object.entries(ends), ...Object.entries(ends)]) {
+    await step(`a leader isn't heard for a moment, and ${name}`, async () => {
+      const leaders = (await rig.shards()).flatMap(({ kind, leader }) => (kind === "orchestrator" && leader) || []);
+      const victim = dice.pick(leaders);
+      await addRows(stage);
+      await Promise.all([
+        cutFor(stage, 2500, (from) => from === victim),
+        sleep(200 + dice.below(400)).then(() => end(victim)),
+      ]);
+      await rig.whole();
+      await sleep(5000);
+    });
+  }
+}
+
 /**
  * One that `upgrades` starts on the build of `--upgrade-from`, and is left out without it if it `needsOldBuild`.
- * One that `losesWork` has no accountants. The longest come first.
- * @type {Record<string, {nodes: number, relayed?: boolean, upgrades?: boolean, needsOldBuild?: boolean, losesWork?: boolean, play(stage: Stage): Promise<void>}>}
+ * One that `losesWork` has no accountants. One that `optsIn` has the marketplace's shoppers too.
+ * One that `grows` has the default number of shards, and one that `throttles` limits its gateway.
+ * @typedef {Partial<Record<"relayed" | "upgrades" | "needsOldBuild" | "losesWork" | "optsIn" | "grows" | "throttles", boolean>>} Traits
+ * @typedef {Traits & {nodes: number, play(stage: Stage): Promise<void>}} Scenario
  */
+
+/** The longest come first. @type {Record<string, Scenario>} */
 export const SCENARIOS = {
+  five: { nodes: 5, optsIn: true, play: five },
+  growing: { nodes: 3, optsIn: true, grows: true, play: growing },
+  overlaps: { nodes: 3, optsIn: true, relayed: true, play: overlaps },
+  overload: { nodes: 3, optsIn: true, throttles: true, play: overload },
   restore: { nodes: 3, losesWork: true, play: restore },
   "old-backup": { nodes: 3, losesWork: true, upgrades: true, needsOldBuild: true, play: restore },
-  "dead-peer": { nodes: 3, play: deadPeer },
+  "dead-peer": { nodes: 3, optsIn: true, play: deadPeer },
   upgrade: { nodes: 3, upgrades: true, needsOldBuild: true, play: upgrade },
   "late-facts": { nodes: 3, play: lateFacts },
   callbacks: { nodes: 3, relayed: true, upgrades: true, play: callbacks },

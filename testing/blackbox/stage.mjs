@@ -1,7 +1,7 @@
 import { Accountants } from "./accountants.mjs";
 import { asTheySucceeded } from "./late-facts.mjs";
 import { SCENARIOS } from "./scenarios.mjs";
-import { Dice, SETTLE_MS, group, isFinal, isOk, isRefusal, now, sleep, until } from "./tools.mjs";
+import { Dice, SETTLE_MS, group, isFinal, isOk, isRefusal, now, request, sleep, until } from "./tools.mjs";
 import { CURRENCIES, PLATFORM, Traffic, accountPath } from "./traffic.mjs";
 import { HEALTHY, faulty } from "./weather.mjs";
 import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed } from "./witnesses.mjs";
@@ -9,15 +9,17 @@ import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed }
 /** @import { Answer, Break, Call, Entry, Event, Evidence, Script, Verb } from "./types.js" */
 
 const READERS = 48;
+const PROBES = 40;
 /** A run that leaves more of its shoppers out was too light to prove anything. */
 const MAX_LEFT_OUT_SHARE = 0.05;
 
 /** Plays one scenario from the founding of its cluster to the last read, and gathers the evidence. */
 export class Stage {
   /** @type {Script} */
-  script = { steps: [], runs: [], planted: [], failed: [] };
+  script = { steps: [], runs: [], planted: [], failed: [], oldUntil: 0 };
   /** @type {Evidence["deliveries"]} */
   deliveries = [];
+  #probes = 0;
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} name @param {number} seed */
   constructor(rig, name, seed) {
@@ -50,6 +52,31 @@ export class Stage {
     return until("a write is accepted", seconds, async () => this.traffic.calls.findLast(isTaken), 50);
   }
 
+  /**
+   * Has so many new checkouts saved that every shard gets some, each at a node that is up.
+   * @param {number} seconds @param {string[]} down
+   */
+  async savesEverywhereWithin(seconds, down) {
+    const { rig, traffic } = this;
+    const [from, up] = [now(), rig.names().filter((name) => !down.includes(name))];
+    const save = async (/** @type {string} */ id) => {
+      const [path, dice] = [`/v1/checkouts/${id}`, new Dice(`${this.seed}/${id}`)];
+      const body = { ...traffic.basket(dice), capture: "automatic" };
+      traffic.intents.push({ type: "checkout", path, body });
+      const attempt = async () => {
+        const reply = await request("PUT", rig.url(dice.pick(up)) + path, rig.env.TPAY_ADMIN_KEY, body, 2000);
+        traffic.calls.push({ verb: "put", path, ...reply });
+        return isOk(reply);
+      };
+      await until("a checkout is saved", 30, attempt, 100);
+      traffic.spawn(traffic.follow(path, dice));
+    };
+    await Promise.all(Array.from({ length: PROBES }, () => save(`probe${this.#probes++}`)));
+    const tookS = (now() - from) / 1000;
+    rig.log(`every shard saved within ${tookS.toFixed(1)} s`);
+    if (tookS > seconds) throw new Error(`it took ${tookS.toFixed(1)} s, not ${seconds}`);
+  }
+
   /** What may have been saved, and wasn't known to be final at that time. @param {number} time */
   unsettledAt(time) {
     const callsOn = group(this.traffic.calls, ({ path }) => path);
@@ -64,7 +91,10 @@ export class Stage {
     const { rig, traffic, script, step, deliveries } = this;
     const scenario = SCENARIOS[this.name];
     if (!scenario) throw new Error(`no scenario is called ${this.name}`);
-    await rig.found(scenario.nodes, scenario.relayed ?? false, this.seed);
+    await rig.found(scenario, this.seed);
+    if (rig.oldBuild) script.oldUntil = Number.MAX_VALUE;
+    traffic.optsIn = scenario.optsIn ?? false;
+    traffic.alwaysResumes = scenario.throttles ?? false;
     await receiveWebhooks(rig, deliveries);
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     this.follow();

@@ -5,6 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 export { sleep };
 /** Within this time of the last fault, everything is final. */
 export const SETTLE_MS = 60_000;
+/** The gateway's and the nodes' clocks and this process's are the same machine's, read through different runtimes. */
+export const CLOCK_SLACK_MS = 20;
 export const now = () => performance.timeOrigin + performance.now();
 
 /** Random choices that depend only on a name, so that one client's draws don't shift another's. */
@@ -93,3 +95,7 @@ export const isUnknown = ({ status }) => status === 0 || status === 504;
 /** @param {{status?: string} | undefined} answer */
 export const isFinal = (answer) =>
   ["completed", "compensated", "paid", "returned", "succeeded", "failed"].includes(answer?.status ?? "");
+/** @param {import("./types.js").Answer | undefined} checkout @param {string | undefined} seller */
+export const legIn = (checkout, seller) => checkout?.legs?.find((leg) => leg.seller === seller);
+/** @param {{status?: string} | undefined} leg */
+export const hasEnded = (leg) => ["captured", "declined", "canceled"].includes(leg?.status ?? "");

@@ -1,7 +1,8 @@
 import { setMaxListeners } from "node:events";
+import { deferFunds, meetChallenge, rush, shipLegByLeg } from "./marketplace.mjs";
 import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.mjs";
 
-/** @import { Body, Call, Intent, Verb } from "./types.js" */
+/** @import { Answer, Body, Call, Intent, Verb } from "./types.js" */
 
 const CHECKOUTS_PER_S = 110;
 const RESENDS_PER_S = 200;
@@ -11,6 +12,8 @@ const MAX_LATE_MS = 150;
 /** Shoppers beside those, whose orders are shipped or cancelled within this time, so that faults meet open holds. */
 const CHECKOUTS_PER_HOLD = 8;
 const SHIPPING_MS = 60_000;
+/** Beside those again, one of each kind that opts into a feature. */
+const CHECKOUTS_PER_OPT_IN = 12;
 const BUSY_SELLERS = 12;
 const QUIET_SELLERS = 3000;
 export const CURRENCIES = ["USD", "EUR"];
@@ -30,6 +33,10 @@ export class Traffic {
   giveUpAt = Infinity;
   arrivals = 0;
   leftOut = 0;
+  optsIn = false;
+  /** At a gateway's limit, a pass that nobody reports is not promised to be found in time. */
+  alwaysResumes = false;
+  #rushed = 0;
   #shipping = new AbortController();
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} seed */
@@ -52,13 +59,32 @@ export class Traffic {
           continue;
         }
         const dice = (/** @type {string} */ role) => new Dice(`${this.seed}/${role}/${number}`);
-        this.#spawn(this.#shop(`c${number}`, dice("shop")));
-        if (number % CHECKOUTS_PER_HOLD === 0) this.#spawn(this.#order(`h${number}`, dice("order")));
-        if (number % 2 === 0) this.#spawn(this.#readBalance(dice("read")));
-        if (number % 20 === 0) this.#spawn(this.call("trial", "/v1/trial-balance"));
-        if (number % 25 === 0) this.#spawn(this.#racePayouts(`p${number}`, dice("pay")));
+        this.spawn(this.#shop(`c${number}`, dice("shop")));
+        if (number % CHECKOUTS_PER_HOLD === 0) this.spawn(this.#order(`h${number}`, dice("order")));
+        if (this.optsIn && number % CHECKOUTS_PER_OPT_IN === 0) {
+          for (const [role, shop] of Object.entries({ l: shipLegByLeg, d: deferFunds, t: meetChallenge })) {
+            this.spawn(shop(this, `/v1/checkouts/${role}${number}`, dice(role)));
+          }
+        }
+        if (number % 2 === 0) this.spawn(this.#readBalance(dice("read")));
+        if (number % 20 === 0) this.spawn(this.call("trial", "/v1/trial-balance"));
+        if (number % 25 === 0) this.spawn(this.#racePayouts(`p${number}`, dice("pay")));
       }
     }
+  }
+
+  /** More shoppers, none of whom is left out. @param {number} perSecond @param {number} seconds */
+  async crowd(perSecond, seconds) {
+    for (let start = now(), count = 0; count < perSecond * seconds; count++) {
+      while (count > ((now() - start) / 1000) * perSecond) await sleep(10);
+      const id = `x${this.#rushed++}`;
+      this.spawn(rush(this, `/v1/checkouts/${id}`, new Dice(`${this.seed}/${id}`)));
+    }
+  }
+
+  /** Waits this long, or until everything is shipped. @param {number} ms */
+  untilShipping(ms) {
+    return sleep(ms, 0, { signal: this.#shipping.signal }).catch(() => {});
   }
 
   shipEverything() {
@@ -85,55 +111,64 @@ export class Traffic {
     const puts = [];
     const start = now();
     for (const [index, { path, body, of }] of intents.entries()) {
-      const put = Promise.resolve(resent.get(of)).then(() => this.#insist("put", path, body));
+      const put = Promise.resolve(resent.get(of)).then(() => this.insist("put", path, body));
       puts.push(put);
       const again = async () => {
         if (!isOk(await put)) return;
-        if (cancelled.has(path)) await this.#insist("cancel", path);
-        else if (body?.capture === "manual") await this.#insist("capture", path);
-        await this.#follow(path, new Dice(path));
+        if (cancelled.has(path)) await this.insist("cancel", path);
+        else if (body?.capture === "manual") await this.insist("capture", path);
+        await this.follow(path, new Dice(path));
       };
       const client = again();
       resent.set(path, client);
-      this.#spawn(client);
+      this.spawn(client);
       while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
     }
     return { answered: Promise.all(puts) };
   }
 
-  /** @param {Verb} verb @param {string} path @param {Body} [body] @returns {Promise<Call>} */
-  async call(verb, path, body, waitS = 0) {
-    const isPost = verb === "cancel" || verb === "capture";
-    const target = path + (isPost ? `/${verb}` : "") + (waitS ? `?wait=${waitS}` : "");
-    const reply = await this.rig.attempt(isPost ? "POST" : body ? "PUT" : "GET", target, body, (waitS + 5) * 1000);
-    const call = { verb, path, ...reply };
+  /** @param {Verb} verb @param {string} path @param {Body} [body] @param {string} [seller] of the leg @returns {Promise<Call>} */
+  async call(verb, path, body, waitS = 0, seller) {
+    /** @type {Partial<Record<Verb, string>>} */
+    const posts = {
+      cancel: `${path}/cancel`,
+      capture: `${path}/capture`,
+      resume: `${path}/resume`,
+      "leg-cancel": `${path}/legs/${seller}/cancel`,
+      "leg-capture": `${path}/legs/${seller}/capture`,
+      release: path.replace(/funds$/, "release"),
+    };
+    const until = verb === "challenge" ? "&until=action" : seller ? `&leg=${seller}` : "";
+    const target = (posts[verb] ?? path) + (waitS ? `?wait=${waitS}${until}` : "");
+    const reply = await this.rig.attempt(posts[verb] ? "POST" : body ? "PUT" : "GET", target, body, (waitS + 5) * 1000);
+    const call = { verb, path, ...(seller && { seller, terms: body }), ...reply };
     this.calls.push(call);
     return call;
   }
 
   /** @param {Promise<unknown>} client */
-  #spawn(client) {
+  spawn(client) {
     this.clients.add(client);
     client.then(() => this.clients.delete(client));
   }
 
   /** @param {string} id @param {Dice} dice */
   async #order(id, dice) {
-    const [path, body] = [`/v1/checkouts/${id}`, { ...this.#basket(dice), capture: "manual" }];
-    if (!(await this.#create({ type: "checkout", path, body }, dice))) return;
-    const wait = () => sleep(dice.below(SHIPPING_MS / 2), 0, { signal: this.#shipping.signal }).catch(() => {});
+    const [path, body] = [`/v1/checkouts/${id}`, { ...this.basket(dice), capture: "manual" }];
+    if (!(await this.create({ type: "checkout", path, body }, dice))) return;
+    const wait = () => this.untilShipping(dice.below(SHIPPING_MS / 2));
     await wait();
     await this.call("get", path);
     await wait();
     await sleep(dice.below(1500));
     /** @type {Verb[]} */
     const verbs = dice.pick([["capture"], ["capture"], ["cancel"], ["capture", "cancel"]]);
-    await Promise.all(verbs.map((verb) => this.#insist(verb, path)));
-    await this.#follow(path, dice);
+    await Promise.all(verbs.map((verb) => this.insist(verb, path)));
+    await this.follow(path, dice);
   }
 
   /** @param {Dice} dice */
-  #basket(dice) {
+  basket(dice) {
     const seller = () => (dice.chance(50) ? `busy${dice.below(BUSY_SELLERS)}` : `quiet${dice.below(QUIET_SELLERS)}`);
     const legs = [...new Set(Array.from({ length: 1 + dice.below(4) }, seller))].map((seller) => {
       const amount = 1 + dice.below(dice.chance(5) ? 10 : 9000);
@@ -151,14 +186,14 @@ export class Traffic {
 
   /** @param {string} id @param {Dice} dice */
   async #shop(id, dice) {
-    const [path, body] = [`/v1/checkouts/${id}`, this.#basket(dice)];
-    if (!(await this.#create({ type: "checkout", path, body }, dice))) return;
+    const [path, body] = [`/v1/checkouts/${id}`, this.basket(dice)];
+    if (!(await this.create({ type: "checkout", path, body }, dice))) return;
     if (dice.chance(3)) await this.call("clash", path, { ...body, shopper: "someone-else" });
     /** @param {Verb} verb @param {number} withinMs */
-    const later = (verb, withinMs) => sleep(dice.below(withinMs)).then(() => this.#insist(verb, path));
+    const later = (verb, withinMs) => sleep(dice.below(withinMs)).then(() => this.insist(verb, path));
     await Promise.all([dice.chance(12) && later("cancel", 300), body.capture === "manual" && later("capture", 600)]);
     const refunds = dice.chance(8);
-    if (!refunds || dice.chance(90)) await this.#follow(path, dice);
+    if (!refunds || dice.chance(90)) await this.follow(path, dice);
     if (!refunds) return;
     // Two parts that make the whole leg race a third, which is too much.
     const { seller: refunded, amount } = dice.pick(body.legs);
@@ -166,9 +201,9 @@ export class Traffic {
     const amounts = [part, amount - part, dice.chance(50) ? 1 + dice.below(amount) : 0].filter((each) => each > 0);
     const racers = amounts.map((amount, index) => {
       const body = { seller: refunded, amount };
-      return this.#see({ type: "refund", path: `${path}/refunds/r${index}`, body, seller: refunded, of: path });
+      return this.see({ type: "refund", path: `${path}/refunds/r${index}`, body, seller: refunded, of: path });
     });
-    await Promise.all([...racers, this.#follow(path, dice)]);
+    await Promise.all([...racers, this.follow(path, dice)]);
   }
 
   /** Three payouts at once, each for over half of the balance. @param {string} id @param {Dice} dice */
@@ -179,7 +214,7 @@ export class Traffic {
     const racers = ["a", "b", "c"].map((letter) => {
       const amount = Math.max(1, Math.floor(((credits - debits) * (51 + dice.below(50))) / 100));
       const path = `/v1/sellers/${seller}/payouts/${id}${letter}`;
-      return this.#see({ type: "payout", path, body: { currency, amount }, seller });
+      return this.see({ type: "payout", path, body: { currency, amount }, seller });
     });
     await Promise.all(racers);
   }
@@ -191,35 +226,45 @@ export class Traffic {
   }
 
   /** @param {Intent} intent */
-  async #see(intent) {
+  async see(intent) {
     const dice = new Dice(this.seed + intent.path);
-    if (await this.#create(intent, dice)) await this.#follow(intent.path, dice);
+    if (await this.create(intent, dice)) await this.follow(intent.path, dice);
   }
 
   /**
    * Some clients send two copies at once. Half walk away from a refusal, which must then have saved nothing.
    * @param {Intent} intent @param {Dice} dice
    */
-  async #create(intent, dice) {
+  async create(intent, dice) {
     this.intents.push(intent);
     const { path, body } = intent;
     const [copies, walksAway, waitS] = [dice.chance(10) ? 2 : 1, dice.chance(50), dice.chance(15) ? 1 : 0];
     const first = await Promise.all(Array.from({ length: copies }, () => this.call("put", path, body, waitS)));
     if (first.some(isOk)) return true;
-    return !(walksAway && first.every(isRefusal)) && isOk(await this.#insist("put", path, body));
+    return !(walksAway && first.every(isRefusal)) && isOk(await this.insist("put", path, body));
   }
 
-  /** @param {Verb} verb @param {string} path @param {Body} [body] */
-  async #insist(verb, path, body) {
+  /** @param {Verb} verb @param {string} path @param {Body} [body] @param {string} [seller] */
+  async insist(verb, path, body, seller) {
     for (let pauseMs = 200; ; pauseMs = Math.min(2 * pauseMs, 3000)) {
-      const call = await this.call(verb, path, body);
+      const call = await this.call(verb, path, body, 0, seller);
       if (!(isRefusal(call) || isUnknown(call)) || now() > this.giveUpAt) return call;
       await sleep(pauseMs * (0.5 + Math.random()));
     }
   }
 
+  /** Reads until an answer passes the test. @param {Verb} verb @param {string} path @param {(answer: Answer) => boolean} test @param {string} [seller] */
+  async poll(verb, path, test, seller) {
+    while (now() < this.giveUpAt) {
+      const call = await this.call(verb, path, undefined, verb === "funds" ? 0 : 4, seller);
+      if (isOk(call) && test(call.answer)) return call.answer;
+      if (!isOk(call) || verb === "funds") await sleep(500 + 1500 * Math.random());
+    }
+    return undefined;
+  }
+
   /** Reads until the resource is final, and sometimes once more at once. @param {string} path @param {Dice} dice */
-  async #follow(path, dice) {
+  async follow(path, dice) {
     const polls = new Dice(`${dice.name}/polls`);
     for (let waitS = polls.below(2); now() < this.giveUpAt; waitS = polls.chance(25) ? 0 : 4) {
       const call = await this.call("get", path, undefined, waitS);

@@ -1,6 +1,14 @@
 // What the check writes down. Times are milliseconds since the epoch.
 
-export type Leg = { seller: string; amount: number; fee: number; tax: number; status?: string };
+export type Amounts = { amount: number; fee: number; tax: number };
+export type Leg = Amounts & {
+  seller: string;
+  payable_at?: string;
+  payable_on_release?: boolean;
+  status?: string;
+  reason?: string;
+  capture?: Amounts;
+};
 
 /** The fields of a checkout, refund or payout, as it is asked for. */
 export type Body = {
@@ -9,6 +17,7 @@ export type Body = {
   payment_method?: string;
   capture?: string;
   timeout_s?: number;
+  three_d_secure?: { return_url: string; timeout_s: number };
   legs?: Leg[];
   seller?: string;
   amount?: number;
@@ -21,6 +30,10 @@ export type Answer = Body & {
   reason?: string;
   created_at?: string;
   hold_expires_at?: string;
+  released_at?: string;
+  per_leg?: boolean;
+  refunded?: number;
+  action?: { url: string; expires_at: string };
   fee?: number;
   tax?: number;
   debits?: number;
@@ -34,9 +47,22 @@ export type Answer = Body & {
 /** The status is 0 if no answer came, and -1 if the request never left. */
 export type Reply<T = any> = { sent: number; done: number; status: number; answer: T; retryAfter: boolean };
 
-/** A `clash` is a used id with another meaning. */
-export type Verb = "put" | "get" | "cancel" | "capture" | "clash" | "balance" | "trial";
-export type Call = Reply<Answer> & { verb: Verb; path: string };
+/** A `clash` is a used id with another meaning. A `challenge` is a read that waits for one. */
+export type Verb =
+  | "put"
+  | "get"
+  | "cancel"
+  | "capture"
+  | "clash"
+  | "balance"
+  | "trial"
+  | "leg-capture"
+  | "leg-cancel"
+  | "release"
+  | "funds"
+  | "challenge"
+  | "resume";
+export type Call = Reply<Answer> & { verb: Verb; path: string; seller?: string; terms?: Body };
 
 /** A run's payout has no body, since no client asked for it. */
 export type Intent = {
@@ -45,6 +71,8 @@ export type Intent = {
   body?: Body;
   seller?: string;
   of?: string;
+  /** What the shopper did on the gateway's page. */
+  challenge?: { act: string; sent: number; status: number };
 };
 
 export type Posting = { account: string; debit: number; credit: number };
@@ -69,7 +97,7 @@ export type Event = {
 /** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */
 export type Tail<T> = { items: T[]; ends: { sent: number; count: number }[] };
 
-export type Balances = { payable: number; in_transit: number };
+export type Balances = { payable: number; in_transit: number; pending?: number };
 export type Line = { payable_change: number; balance: Balances };
 
 /** Entries are kept as their ids and one digest. The journal's follower had `followed` entries when it was asked for. */
@@ -142,6 +170,8 @@ export type Script = {
   resumed?: { from: number; to: number };
   /** The refunds and payouts that `recover --fail` ended, as owner/id. */
   ended?: string[];
+  /** Until this time, a node may have run an older build. */
+  oldUntil: number;
   /** Captures and refunds that failed late, as they were before. */
   failed: Operation[];
 };

@@ -1,7 +1,8 @@
 // A cluster of an older build is upgraded one node at a time, with open holds and late facts that the old build can't book.
 import { readFileSync } from "node:fs";
+import { splitThroughOutage } from "./growing.mjs";
 import { addRows, failLate } from "./late-facts.mjs";
-import { request, sleep, sum, until } from "./tools.mjs";
+import { now, request, sleep, sum, until } from "./tools.mjs";
 
 /** @import { Rig } from "./rig.mjs" */
 /** @import { Stage } from "./stage.mjs" */
@@ -33,6 +34,8 @@ export async function upgrade(stage) {
   await step("the nodes are upgraded, one of them by a kill, and the holds are parked", async () => {
     for (const name of [first, ...others]) await restart(name);
     await until("holds are parked", 10, async () => (await parkedHolds(rig)) > 100);
+    stage.script.oldUntil = now();
+    stage.traffic.optsIn = true;
     await failLate(stage);
   });
   await step("the old build refuses an upgraded folder, says why and harms nothing", async () => {
@@ -46,4 +49,5 @@ export async function upgrade(stage) {
     await Promise.all(rig.names().map((name) => rig.bounce(name)));
     await rig.whole();
   });
+  await splitThroughOutage(stage, 12);
 }

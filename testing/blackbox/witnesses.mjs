@@ -2,6 +2,7 @@
 import { createHmac, randomBytes } from "node:crypto";
 import http from "node:http";
 import { text } from "node:stream/consumers";
+import { setImmediate } from "node:timers/promises";
 import { isOk, isRefusal, isUnknown, sleep, until } from "./tools.mjs";
 
 /** @import { Rig } from "./rig.mjs" */
@@ -123,6 +124,8 @@ export async function gatewayOperations(rig) {
       return length < 0 ? undefined : take(length).toString();
     };
     while (at < page.length) {
+      // The shoppers share this thread.
+      if (operations.length % 200 === 0) await setImmediate();
       const [id = "", [type = 0, status = 0], amount, currency = ""] = [string(), take(3), long(), string()];
       const [parent, checkout, seller, payout, refund] = Array.from({ length: 5 }, string);
       const [createdUs, decidedUs] = [long(), long(), take(9)];

@@ -1,13 +1,24 @@
 // Promises about the answers that clients get.
 import { isDeepStrictEqual } from "node:util";
 import { tamper, tamperFinal } from "../facts.mjs";
-import { SETTLE_MS, isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
+import { CLOCK_SLACK_MS, SETTLE_MS, isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
 
 /** @import { Body, Call, Pledge } from "../types.js" */
 
 /** @type {Record<string, string[]>} */
 const MAY_BECOME = {
-  pending: ["authorized", "completed", "compensating", "compensated", "paid", "returned", "succeeded", "failed"],
+  requires_action: ["authorized", "completed", "compensating", "compensated"],
+  pending: [
+    "requires_action",
+    "authorized",
+    "completed",
+    "compensating",
+    "compensated",
+    "paid",
+    "returned",
+    "succeeded",
+    "failed",
+  ],
   authorized: ["completed", "compensating", "compensated"],
   compensating: ["compensated"],
   paid: ["returned"],
@@ -24,7 +35,11 @@ const HOLD_MS = 7 * 86_400_000;
 /** @param {Body} body */
 const meaning = ({ shopper, currency, seller, amount, legs }) => ({
   ...(legs ? { shopper, currency } : { amount, ...(currency ? { currency } : { seller }) }),
-  legs: legs?.map(({ seller, amount, fee, tax }) => `${seller} ${amount} ${fee} ${tax}`).sort(),
+  legs: legs
+    ?.map((leg) =>
+      [leg.seller, leg.amount, leg.fee, leg.tax, leg.payable_on_release, Date.parse(leg.payable_at ?? "")].join(),
+    )
+    .sort(),
 });
 
 /** @param {Call} call */
@@ -90,7 +105,10 @@ export const CLIENT_PROMISES = [
           for (const earlier of answered.filter(({ done }) => done < sent)) {
             const movedOn = earlier.answer.legs?.every(({ seller, status: was }) => {
               const is = answer.legs?.find((leg) => leg.seller === seller)?.status;
-              return is && (is === was || was === "pending" || (was === "captured" && is === "reversed"));
+              const mayBecome = answer.per_leg
+                ? was === "capturing" && is !== "pending"
+                : was === "captured" && is === "reversed";
+              return is && (is === was || was === "pending" || mayBecome);
             });
             expect(movedOn, path, earlier.answer, answer);
           }
@@ -148,7 +166,9 @@ export const CLIENT_PROMISES = [
           expect(status === 409 && facts.wasNeverMade(call), call);
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
-        else if (verb === "balance" || verb === "trial") expect(status === 200, call);
+        else if (["balance", "trial", "challenge", "funds", "release"].includes(verb)) expect(status === 200, call);
+        // The promise about calls on a leg judges their codes.
+        else if (verb.startsWith("leg-")) expect(isOk(call) || status === 409, call);
         else if (status === 409) expect(verb in TOO_LATE && answer.code === TOO_LATE[verb], call);
         else expect(status === (isFinal(answer) ? 200 : 202), call);
       }
@@ -177,7 +197,9 @@ export const CLIENT_PROMISES = [
     name: "A hold says when it ends, and waits for its capture or cancel",
     check(facts, expect) {
       for (const { path, body } of facts.saved.filter(({ body }) => body?.capture === "manual")) {
-        const released = Math.min(facts.asked(path, "capture"), facts.asked(path, "cancel"));
+        const released = Math.min(
+          ...["capture", "cancel", "leg-capture", "leg-cancel"].map((verb) => facts.asked(path, verb)),
+        );
         const authorized = facts.heard(path, ({ status }) => status === "authorized");
         for (const { sent, done, answer } of facts.callsOn(path).filter(isOk)) {
           if (sent > authorized && done < released) expect(answer.status === "authorized", path, body, answer);
@@ -203,12 +225,14 @@ export const CLIENT_PROMISES = [
           facts.operationsOf(path).some((each) => each.type === type && each.status === "declined");
         const undone = facts.heard(path, ({ reason }) => reason !== undefined);
         const clockStart = facts.asked(path, body?.capture === "manual" ? "capture" : "put");
+        const timeoutS = body?.three_d_secure?.timeout_s ?? body?.timeout_s ?? 0;
+        const expires = facts.callsOn(path).find(({ answer }) => answer.action)?.answer.action?.expires_at;
         /** @type {Record<string, boolean>} */
         const truths = {
           authorization_declined: declined("authorization"),
           capture_declined: declined("capture"),
-          canceled: facts.asked(path, "cancel") < undone,
-          timed_out: undone - clockStart >= (body?.timeout_s ?? 0) * 1000,
+          canceled: facts.asked(path, final.per_leg ? "leg-cancel" : "cancel") < undone,
+          timed_out: undone >= (expires ? Date.parse(expires) - CLOCK_SLACK_MS : clockStart + timeoutS * 1000),
         };
         expect(truths[final.reason ?? ""], path, final);
       }

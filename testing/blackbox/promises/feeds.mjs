@@ -5,6 +5,8 @@ import { group } from "../tools.mjs";
 
 /** @import { Event, Pledge, Tail } from "../types.js" */
 
+const NOT_OUTCOMES = ["refund.returned", "checkout.requires_action", "checkout.authenticated"];
+
 /** Whether the reader had this item whenever it heard "no more" after that time. @param {Tail<unknown>} tail @param {number} index @param {number} time */
 const cameInTime = ({ ends }, index, time) => index < (ends.find(({ sent }) => sent > time)?.count ?? Infinity);
 
@@ -36,7 +38,7 @@ export const FEED_PROMISES = [
       const { eventTail } = facts.evidence;
       const outcomes = eventTail.items
         .map((event, index) => ({ ...event, index }))
-        .filter(({ type }) => /^(checkout|refund|payout)\./.test(type) && type !== "refund.returned");
+        .filter(({ type }) => /^(checkout|refund|payout)\./.test(type) && !NOT_OUTCOMES.includes(type));
       const eventsOf = group(outcomes, subjectOf);
       for (const { path, type, final } of facts.saved) {
         const returns = facts.moved(path, "payout_return").map(() => "returned");

@@ -1,13 +1,10 @@
 // Promises about what really happened at the gateway.
 import { creditTo, pathOf, tamper, tamperFinal } from "../facts.mjs";
-import { group, sum } from "../tools.mjs";
+import { CLOCK_SLACK_MS, group, sum } from "../tools.mjs";
 import { ASKED_TYPES } from "../witnesses.mjs";
 
 /** @import { Facts } from "../facts.mjs" */
 /** @import { Answer, Operation, Pledge } from "../types.js" */
-
-/** The gateway's clock and this process's are the same machine's, read through different runtimes. */
-const CLOCK_SLACK_MS = 20;
 
 /** @type {Record<string, string>} */
 const CAUSES = {
@@ -24,23 +21,24 @@ export const isLateFact = ({ type }) => !ASKED_TYPES.includes(type);
 const isCapture = ({ type, status }) => type === "capture" && status === "succeeded";
 
 /** @param {Facts} facts @param {string} path @param {Answer} final */
-function checkoutIsTrue(facts, path, { status, currency, legs = [], capture }) {
+function checkoutIsTrue(facts, path, final) {
+  const { status, currency, legs = [], capture, per_leg } = final;
   const [holds = [], captures = [], refunds = [], voids = []] = ["authorization", "capture", "refund", "void"].map(
     (type) => facts.moved(path, type),
   );
   const captured = sum(captures, ({ amount }) => amount);
   if (holds.some((hold) => hold.currency !== currency || hold.amount !== sum(legs, ({ amount }) => amount)))
     return false;
-  if (capture === "manual" && captures.some(({ decided }) => decided + CLOCK_SLACK_MS < facts.asked(path, "capture"))) {
-    return false;
-  }
-  if (status === "completed") {
-    const isTaken = legs.every((leg) =>
+  const asked = facts.asked(path, per_leg ? "leg-capture" : "capture");
+  if (capture === "manual" && captures.some(({ decided }) => decided + CLOCK_SLACK_MS < asked)) return false;
+  const noHold = holds.every((hold) => hold.amount === captured || voids.some(({ parent }) => parent === hold.id));
+  if (status === "completed" || per_leg) {
+    const sold = facts.soldLegs(final);
+    const isTaken = sold.every((leg) =>
       captures.some((each) => each.seller === leg.seller && each.amount === leg.amount),
     );
-    return isTaken && captures.length === legs.length && refunds.length === 0;
+    return isTaken && captures.length === sold.length && refunds.length === 0 && noHold;
   }
-  const noHold = holds.every((hold) => hold.amount === captured || voids.some(({ parent }) => parent === hold.id));
   /** Charged-back money counts as returned. @param {Operation} each */
   const isReturned = (each) => {
     const rest = each.amount - facts.totalUnder(each, "refund");

@@ -54,7 +54,7 @@ function entriesDue(facts, { path, type, final, seller = "", of }) {
   const { currency } = facts.evidence.finals[of ?? path] ?? {};
   /** @param {string[]} kinds @param {Leg} leg */
   const entries = (kinds, leg) => kinds.map((kind) => describe({ kind, currency, postings: postingsFor(kind, leg) }));
-  if (status === "completed") return legs.flatMap((leg) => entries(["sale"], leg));
+  if (status === "completed") return facts.soldLegs(final).flatMap((leg) => entries(["sale"], leg));
   if (type === "checkout") {
     return facts.moved(path, "capture").flatMap((capture) => {
       const leg = legs.find((each) => each.seller === capture.seller) ?? { seller, amount, fee, tax };
@@ -182,11 +182,12 @@ export const LEDGER_PROMISES = [
   },
   {
     name: "Refunds stay within their leg, and a full one returns its fee and tax",
-    check({ saved, evidence }, expect) {
+    check(facts, expect) {
+      const { saved, evidence } = facts;
       const refunds = saved.filter(({ type, final }) => type === "refund" && final.status === "succeeded");
       for (const [path = "", own] of group(refunds, ({ of }) => of).all) {
         const checkout = evidence.finals[path];
-        const leg = checkout?.legs?.find(({ seller }) => seller === own[0]?.seller);
+        const leg = facts.soldLegs(checkout).find(({ seller }) => seller === own[0]?.seller);
         /** @param {"amount" | "fee" | "tax"} part */
         const left = (part) => (leg?.[part] ?? NaN) - sum(own, ({ final }) => final[part]);
         const rests = [left("amount"), left("fee"), left("tax")];
