@@ -86,7 +86,9 @@ once a minute. That refused up to 11% of checkouts among real strays, in 4 seeds
 **A look-up for ever.** On real processes, a limit of 100 a second that began together with a job of captures left the gateway full while about 10 captures a second were taken.
 A refused call needs a look-up after 10 s, which allows a copy for 10 s more, and that copy went to the end of a longer queue. It now goes first (`sudden-limit`).
 
-**Still open.** `payout-run` fails 3 of 24 seeds, which accept 80 to 97% of checkouts against a limit of 97%. The cause is not confirmed.
+**Still open.** `payout-run` fails 2 or 3 seeds of 24. In one, the run's node had 2.5% of its calls refused and the others 60%: its evenly
+spaced calls took each place as it freed. With transfers at random intervals, which isn't built in yet, seeds 1 to 104 passed, of which the last 40 had no part in the choice. Doing that for every call failed 3 of 12 seeds of `brownout`.
+A gentler start for the run, smaller cuts and a quicker recovery for the other nodes each still failed 2 of 32.
 
 ## Slow answers
 
@@ -100,6 +102,7 @@ average too slowly. A probe's answer now sets the mean outright. 1 of 24 seeds s
 with every kind of call, and not only with those that were timing out, changed nothing that we could see.
 The cause was that one probe at a time, of 15 s, often timed out too. Probes now overlap, one every 2 s with the longest wait, and 96 seeds passed. On later code 1 of 24 failed:
 a capture and its look-up each just outlasted twice the mean. Waiting 2.5 times the mean failed 2 of 36, and wasn't kept.
+A longer wait for reads alone failed 1 of 48. Authorizations and captures now wait three times the mean, and seeds 1 to 96 pass.
 
 ## At full size
 

@@ -64,7 +64,9 @@ public final class CallTimeouts {
     private long timeoutMs(OperationRef.Kind kind) {
         Timer timer = timers.get(kind.ordinal());
         double meanMs = Math.max(timer.meanMs, probedMs);
-        return Math.clamp((long) (meanMs + Math.max(meanMs, 4 * timer.deviationMs)), MIN_MS, mostMs(kind));
+        // Giving up on a slow answer costs a look-up that is as slow, so kinds that have the time wait three means.
+        double leastSpareMs = mostMs(kind) > MAX_MS ? 2 * meanMs : meanMs;
+        return Math.clamp((long) (meanMs + Math.max(leastSpareMs, 4 * timer.deviationMs)), MIN_MS, mostMs(kind));
     }
 
     private long mostMs(OperationRef.Kind kind) {
