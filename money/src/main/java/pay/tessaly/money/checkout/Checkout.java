@@ -35,12 +35,6 @@ public final class Checkout implements Saga {
     /** A gateway that authorized within this will capture as soon, so packing the checkout would be wasted. */
     private static final long QUICK_GATEWAY_MS = 150;
 
-    private static final int CAPTURE_ASKED = 1;
-    private static final int CAPTURES_IN_DOUBT = 2;
-    private static final int PER_LEG = 4;
-    private static final int HAS_CHALLENGE = 64;
-    private static final int HAS_RETURNS = 256;
-
     public enum Phase {
         AUTHORIZING,
         /** Funds are held, and a manual checkout waits to be captured. */
@@ -74,21 +68,21 @@ public final class Checkout implements Saga {
 
     private final String id;
     private final Order order;
-    private final CheckoutSteps steps;
-    private final long createdAtMs;
-    private Phase phase = Phase.AUTHORIZING;
-    private int version = 1;
-    private boolean captureAsked;
+    final CheckoutSteps steps;
+    final long createdAtMs;
+    Phase phase = Phase.AUTHORIZING;
+    int version = 1;
+    boolean captureAsked;
 
     /** It was given up while its captures could have left early. Never set below V0_3, where none does. */
-    private boolean capturesInDoubt;
+    boolean capturesInDoubt;
 
-    private int unposted;
-    private long deadlineMs;
-    private long changedAtMs;
-    private Returns returns = Returns.NONE;
+    int unposted;
+    long deadlineMs;
+    long changedAtMs;
+    Returns returns = Returns.NONE;
 
-    private Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
+    Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
         this.order = order;
         this.steps = steps;
@@ -177,8 +171,8 @@ public final class Checkout implements Saga {
         if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
             context.clawbacks().review(this, leg, false, context);
         }
-        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !isReversalDue(leg))
-                || (kind == Kind.CAPTURE && wasNeverMade(step, context))) {
+        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !Compensation.isReversalDue(this, leg))
+                || (kind == Kind.CAPTURE && Compensation.wasNeverMade(this, step, context))) {
             step.waive();
         } else if (step.isOpen()) {
             steps.ifOpen(kind, leg, context.effects()::opened);
@@ -288,13 +282,6 @@ public final class Checkout implements Saga {
         }
     }
 
-    private boolean wasNeverMade(Step capture, Context context) {
-        return capture.isDeclined()
-                && capture.operation().isEmpty()
-                && steps.voiding().hasSucceeded()
-                && mayCaptureEarly(context.level());
-    }
-
     /** Whether a leader may send its captures, or may have sent them, before the authorization's outcome commits. */
     public boolean mayCaptureEarly(FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_3)
@@ -311,10 +298,6 @@ public final class Checkout implements Saga {
     /** Whether the leg's reversal is of its whole capture, which the gateway refunds only once. */
     public boolean reversesWhole(String seller) {
         return !steps.reversal(order.legOf(seller)).isReduced();
-    }
-
-    private boolean isReversalDue(int leg) {
-        return steps.reversal(leg).withheldNext() < sold(leg).split().amount();
     }
 
     void giveUp(Reason why, Context context) {
@@ -339,38 +322,14 @@ public final class Checkout implements Saga {
                 case HELD ->
                     steps.perLeg != null
                             ? steps.perLeg.advance(this, context)
-                            : captureAsked || !order.manualCapture() ? captureLegs(context) : phase;
-                case CAPTURING -> steps.allCaptured() ? postSales(context) : phase;
+                            : captureAsked || !order.manualCapture() ? WholeCapture.captureLegs(this, context) : phase;
+                case CAPTURING -> steps.allCaptured() ? WholeCapture.postSales(this, context) : phase;
                 case POSTING -> unposted == 0 ? Phase.COMPLETED : phase;
                 case RELEASING -> unposted == 0 && !steps.anyOpen() ? Phase.COMPLETED : phase;
-                case UNDOING -> undo(context);
+                case UNDOING -> Compensation.advance(this, context);
                 case COMPLETED, COMPENSATED -> phase;
             };
         } while (phase != before);
-    }
-
-    /** The key of a capture that may have left early is as old as the order. */
-    private Phase captureLegs(Context context) {
-        boolean early = mayCaptureEarly(context.level());
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            if (early) {
-                steps.capture(leg).open(createdAtMs);
-            } else {
-                steps.open(Kind.CAPTURE, leg, context);
-            }
-        }
-        if (early) {
-            context.effects().capturesOpened(this);
-        }
-        return Phase.CAPTURING;
-    }
-
-    /** Sellers are credited only now, so money that may still be given back can never be paid out. */
-    private Phase postSales(Context context) {
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            postSale(leg, context);
-        }
-        return Phase.POSTING;
     }
 
     void postSale(int leg, Context context) {
@@ -380,33 +339,7 @@ public final class Checkout implements Saga {
         post(EntryKind.SALE, leg, steps.capture(leg), context);
     }
 
-    /**
-     * Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. Those
-     * that may have left early are looked for only after the void, when no more can be made.
-     */
-    private Phase undo(Context context) {
-        steps.abandonChallenge(context);
-        if (steps.authorization().hasSucceeded() && steps.voiding().isUnused()) {
-            steps.open(Kind.VOID, NO_LEG, context);
-        }
-        boolean looksForCaptures = capturesInDoubt && mayCaptureEarly(context.level());
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            if (steps.capture(leg).isUnused() && steps.voiding().hasSucceeded() && looksForCaptures) {
-                steps.open(Kind.CAPTURE, leg, createdAtMs, context);
-            }
-            Step reversal = steps.reversal(leg);
-            if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
-                post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
-                reversal.waive();
-            }
-            if (reversal.isWaived() && isReversalDue(leg)) {
-                steps.open(Kind.REVERSAL, leg, context);
-            }
-        }
-        return steps.anyOpen() || unposted > 0 ? Phase.UNDOING : Phase.COMPENSATED;
-    }
-
-    private void post(EntryKind kind, int leg, Step step, Context context) {
+    void post(EntryKind kind, int leg, Step step, Context context) {
         Order.Leg sold = sold(leg);
         Split split =
                 step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
@@ -499,45 +432,10 @@ public final class Checkout implements Saga {
 
     @Override
     public void write(Encoder out) {
-        order.write(out);
-        steps.write(out);
-        out.number(createdAtMs)
-                .choice(phase)
-                .choice(reason())
-                .number(version)
-                .number((captureAsked ? CAPTURE_ASKED : 0)
-                        | (capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
-                        | (steps.perLeg == null ? 0 : PER_LEG)
-                        | (steps.challenge == null ? 0 : HAS_CHALLENGE)
-                        | (returns.isEmpty() ? 0 : HAS_RETURNS))
-                .number(unposted);
-        out.number(deadlineMs - createdAtMs).number(changedAtMs - createdAtMs);
-        if (steps.perLeg != null) {
-            steps.perLeg.write(out);
-        }
-        if (steps.challenge != null) {
-            steps.challenge.write(out);
-        }
-        if (!returns.isEmpty()) {
-            returns.write(out);
-        }
+        CheckoutForm.write(this, out);
     }
 
     public static Checkout read(String id, Decoder in) {
-        Order order = Order.read(in);
-        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, () -> Step.read(in)), in.number());
-        checkout.phase = in.choice(Phase.ALL);
-        checkout.steps.reason = in.choice(Reason.ALL);
-        checkout.version = in.count();
-        int flags = in.count();
-        checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
-        checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
-        checkout.unposted = in.count();
-        checkout.deadlineMs = checkout.createdAtMs + in.number();
-        checkout.changedAtMs = checkout.createdAtMs + in.number();
-        checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
-        checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
-        checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
-        return checkout;
+        return CheckoutForm.read(id, in);
     }
 }

@@ -1,0 +1,63 @@
+package pay.tessaly.money.checkout;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.checkout.Checkout.Phase;
+import pay.tessaly.money.checkout.Checkout.Reason;
+import pay.tessaly.money.saga.Step;
+
+/** A checkout's binary form. It leaves out the id, and parts that few checkouts have follow only if their flag is set. */
+final class CheckoutForm {
+    private static final int CAPTURE_ASKED = 1;
+    private static final int CAPTURES_IN_DOUBT = 2;
+    private static final int PER_LEG = 4;
+    private static final int HAS_CHALLENGE = 64;
+    private static final int HAS_RETURNS = 256;
+
+    private CheckoutForm() {}
+
+    static void write(Checkout checkout, Encoder out) {
+        CheckoutSteps steps = checkout.steps;
+        long createdAtMs = checkout.createdAtMs;
+        checkout.order().write(out);
+        steps.write(out);
+        out.number(createdAtMs)
+                .choice(checkout.phase)
+                .choice(checkout.reason())
+                .number(checkout.version)
+                .number((checkout.captureAsked ? CAPTURE_ASKED : 0)
+                        | (checkout.capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
+                        | (steps.perLeg == null ? 0 : PER_LEG)
+                        | (steps.challenge == null ? 0 : HAS_CHALLENGE)
+                        | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS))
+                .number(checkout.unposted);
+        out.number(checkout.deadlineMs - createdAtMs).number(checkout.changedAtMs - createdAtMs);
+        if (steps.perLeg != null) {
+            steps.perLeg.write(out);
+        }
+        if (steps.challenge != null) {
+            steps.challenge.write(out);
+        }
+        if (!checkout.returns.isEmpty()) {
+            checkout.returns.write(out);
+        }
+    }
+
+    static Checkout read(String id, Decoder in) {
+        Order order = Order.read(in);
+        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, () -> Step.read(in)), in.number());
+        checkout.phase = in.choice(Phase.ALL);
+        checkout.steps.reason = in.choice(Reason.ALL);
+        checkout.version = in.count();
+        int flags = in.count();
+        checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
+        checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
+        checkout.unposted = in.count();
+        checkout.deadlineMs = checkout.createdAtMs + in.number();
+        checkout.changedAtMs = checkout.createdAtMs + in.number();
+        checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
+        checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
+        checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
+        return checkout;
+    }
+}
