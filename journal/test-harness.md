@@ -11,7 +11,7 @@ All times are from one machine of 32 cores, crowded by other builds (load averag
 | The browser runs beside Maven, on `./tpay`'s own build | Done after 107 s, while Maven is still compiling |
 | The black-box scenario runs there too | Failed: its clients were late, and it left out 420 of 5,964 shoppers. Its limit stayed, and it runs last and alone, for about two minutes |
 
-The wrong guess was that compiling leaves enough cores idle for a check that keeps a schedule.
+In that order `.ci/run` passed in 479 s, at a load average of about 25. The wrong guess was that compiling leaves enough cores idle for a check that keeps a schedule.
 
 ## Launchers and relays
 
