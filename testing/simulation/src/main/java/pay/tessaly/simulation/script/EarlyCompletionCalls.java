@@ -31,6 +31,7 @@ public final class EarlyCompletionCalls implements Scenario {
     private final World world;
     private final Timeline time;
     private final Stage stage;
+    private long refundSeenUs = Long.MAX_VALUE;
 
     public EarlyCompletionCalls(World world) {
         this.world = world;
@@ -57,18 +58,15 @@ public final class EarlyCompletionCalls implements Scenario {
             time.afterMs(50, () -> stage.letThrough(_ -> true));
         }
 
-        ask(
-                "PUT",
-                PATH + "/refunds/r",
-                "{\"seller\": \"a\", \"amount\": 1}",
-                reply -> !reply.text("status").equals("failed"));
+        world.client().insist("PUT", PATH + "/refunds/r", "{\"seller\": \"a\", \"amount\": 1}", this::refundAnswered);
         for (long waitedMs = 0; waitedMs < ASK_FOR_MS; waitedMs += 50) {
             askInEveryWay(seen);
             stage.passMs(50);
         }
         stage.letThrough(_ -> true);
         stage.passMs(5000);
-        Violation.unless(isSame(world.client().await("GET", PATH, ""), seen), "it ends unlike %s", seen);
+        Reply last = world.client().await("GET", PATH, "");
+        Violation.unless(last.body().equals(refunded(seen)), "it ends as %s, and not as %s with its refund", last, seen);
         time.count("early completions whose leader " + fate, 1);
     }
 
@@ -80,6 +78,13 @@ public final class EarlyCompletionCalls implements Scenario {
                     }
                     return 0;
                 }));
+    }
+
+    /** A checkout shows a refund from when that is pending. */
+    private void refundAnswered(Reply reply) {
+        Violation.unless(
+                reply.isSuccess() && !reply.text("status").equals("failed"), "after a client saw it completed: %s", reply);
+        refundSeenUs = Math.min(refundSeenUs, reply.receivedUs());
     }
 
     private void askInEveryWay(Reply seen) {
@@ -96,12 +101,20 @@ public final class EarlyCompletionCalls implements Scenario {
         ask("GET", "/v1/accounts/gateway:clearing?currency=USD", "", reply -> reply.number("debits") == 1500);
     }
 
-    /** The refund of 1 is the one change that may show. */
-    private static boolean isSame(Reply reply, Reply seen) {
+    /** The refund of 1 is the one change that may show. Once it has, every call that is made must show it. */
+    private boolean isSame(Reply reply, Reply seen) {
+        if (reply.body().equals(refunded(seen))) {
+            refundSeenUs = Math.min(refundSeenUs, reply.receivedUs());
+            return true;
+        }
+        return reply.body().equals(seen.body()) && reply.sentUs() <= refundSeenUs;
+    }
+
+    private static ObjectNode refunded(Reply seen) {
         ObjectNode refunded = seen.body().deepCopy().asObject();
         refunded.put("version", seen.body().path("version").asInt() + 1).put("refunded", 1);
         refunded.withObject("/legs/0").put("refunded", 1);
-        return reply.body().equals(seen.body()) || reply.body().equals(refunded);
+        return refunded;
     }
 
     private void ask(String method, String target, String json, Predicate<Reply> agrees) {
