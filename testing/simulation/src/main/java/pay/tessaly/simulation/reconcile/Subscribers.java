@@ -23,7 +23,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Subscribers implements Scenario {
     private static final JsonMapper JSON = new JsonMapper();
     private static final String SECRET = "whsec_c3Vic2NyaWJlcnNzdWJzY3JpYmVyczI0";
-    private static final List<String> RETURNS = List.of("refunded", "charged_back");
     private static final String FEED = "/v1/events?limit=7&after=";
 
     private final World world;
@@ -83,24 +82,6 @@ public final class Subscribers implements Scenario {
         return reading ? "events are still being read" : trade.unfinished();
     }
 
-    /**
-     * A refund or a chargeback may be booked between the answer that shows a checkout final and its event. Then the
-     * two may differ in their returned amounts and their version, and in nothing else.
-     */
-    private static boolean wasAmended(JsonNode shown, Set<JsonNode> outcomes) {
-        return shown.has("legs")
-                && outcomes.stream().anyMatch(told -> told.path("checkout").equals(shown.path("id")))
-                && outcomes.stream()
-                        .filter(told -> told.path("id").equals(shown.path("id")))
-                        .anyMatch(told -> withoutReturns(told).equals(withoutReturns(shown)));
-    }
-
-    private static JsonNode withoutReturns(JsonNode checkout) {
-        JsonNode plain = checkout.deepCopy().asObject().remove(RETURNS).without("version");
-        plain.path("legs").forEach(leg -> leg.asObject().remove(RETURNS));
-        return plain;
-    }
-
     @Override
     public void inspect() {
         followed.addAll(Trade.readAll(world, FEED, cursor, "events"));
@@ -112,7 +93,7 @@ public final class Subscribers implements Scenario {
         trade.endings()
                 .values()
                 .forEach(ending -> Violation.unless(
-                        outcomes.contains(ending.body()) || wasAmended(ending.body(), outcomes),
+                        outcomes.contains(ending.body()) || Amendments.explain(ending.body(), followed),
                         "no event tells of %s",
                         ending));
         Violation.unless(
