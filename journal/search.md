@@ -40,4 +40,5 @@ An event `checkout.updated` was tried and removed. It doubled what `refund.*` an
 
 It is one ordinary refund for each leg, made in one command, so the saga, its keys, reconciliation and restores are unchanged. It has a
 path of its own because a refund without an amount gets 422 today, and a client's bug must not become a refund of everything.
-Metadata isn't checked for card numbers: one timestamp or order number in ten would pass for one.
+Metadata at first wasn't checked for card numbers, since one timestamp or order number in ten has a valid check digit. Now a number there must also
+begin as a card's does, which Unix times and dates don't.

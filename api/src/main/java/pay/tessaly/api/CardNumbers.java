@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Recognises a card number where a token belongs, as a form, a card reader or a person would write one. */
@@ -14,13 +15,25 @@ final class CardNumbers {
 
     private static final Pattern WITH_EXPIRY = Pattern.compile("([0-9]{15,16})(0[1-9]|1[0-2])(20)?[0-9]{2}");
 
+    /** The schemes' ranges begin with 22 to 27, or with 3 to 6. Unix times and dates don't. */
+    private static final Pattern ISSUED = Pattern.compile("(2[2-7]|[3-6][0-9])[0-9]{11,17}");
+
     private CardNumbers() {}
 
     static boolean occursIn(String text) {
+        return occursIn(text, CardNumbers::isCardNumber);
+    }
+
+    /** For a program's label. One timestamp or order number in ten has a valid check digit, so it must also begin as a card's does. */
+    static boolean occursInLabel(String text) {
+        return !text.isEmpty() && occursIn(text, digits -> isCardNumber(digits) && ISSUED.matcher(digits).matches());
+    }
+
+    private static boolean occursIn(String text, Predicate<CharSequence> isCard) {
         if (isPrefixedToken(text) || OPAQUE_ID.matcher(text).matches()) {
             return false;
         }
-        return digitRuns(text).stream().anyMatch(CardNumbers::startsWithCardNumber);
+        return digitRuns(text).stream().anyMatch(groups -> startsWithCardNumber(groups, isCard));
     }
 
     /** Such as {@code tok_visa}. Nearly every checkout has one, so this allocates nothing. */
@@ -51,11 +64,11 @@ final class CardNumbers {
     }
 
     /** What follows the number, such as an expiry and a security code, doesn't matter. */
-    private static boolean startsWithCardNumber(List<String> groups) {
+    private static boolean startsWithCardNumber(List<String> groups, Predicate<CharSequence> isCard) {
         StringBuilder digits = new StringBuilder();
         for (String group : groups) {
             var withExpiry = WITH_EXPIRY.matcher(digits.append(group));
-            if (isCardNumber(digits) || (withExpiry.matches() && isCardNumber(withExpiry.group(1)))) {
+            if (isCard.test(digits) || (withExpiry.matches() && isCard.test(withExpiry.group(1)))) {
                 return true;
             }
         }

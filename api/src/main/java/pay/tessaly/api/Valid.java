@@ -17,6 +17,7 @@ import pay.tessaly.engine.shard.Ids;
 public final class Valid {
 
     private static final int MAX_TOKEN_CHARS = 255;
+    private static final String CARD_NUMBER = "looks like a card number, which must never be stored";
     private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
             .map(Currency::getCurrencyCode)
             .collect(Collectors.toUnmodifiableSet());
@@ -78,10 +79,18 @@ public final class Valid {
         return text;
     }
 
-    /** Text that a person typed. Don't ask this of a program's labels: one long number in ten passes for a card's. */
+    /** Text that a person typed. */
     public static String remark(String field, String text, int maxChars) {
         if (!text(field, text, maxChars).isEmpty() && CardNumbers.occursIn(text)) {
-            throw Problem.invalid(field, "looks like a card number, which must never be stored");
+            throw Problem.invalid(field, CARD_NUMBER);
+        }
+        return text;
+    }
+
+    /** Text that a program made, in which long numbers are common. */
+    public static String label(String field, String text, int maxChars) {
+        if (CardNumbers.occursInLabel(text(field, text, maxChars))) {
+            throw Problem.invalid(field, CARD_NUMBER);
         }
         return text;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,12 +33,20 @@ class CardNumbersTest {
             })
     void aCardNumberIsFoundHoweverItIsWritten(String text) {
         assertThat(CardNumbers.occursIn(text)).isTrue();
+        assertThat(CardNumbers.occursInLabel(text)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"t", "tok_visa", "pm_4242424242424242", "4242424242424241", "4242", "card ending in 4242"})
     void aTokenPasses(String text) {
         assertThat(CardNumbers.occursIn(text)).isFalse();
+        assertThat(CardNumbers.occursInLabel(text)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_799_318_400_000L, 1_799_318_400_000_000L, 20_270_107_104_500L})
+    void timesPassAsLabelsWhateverTheirLastDigit(long time) {
+        assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursInLabel);
     }
 
     @Test

@@ -27,7 +27,8 @@ final class Notes {
             if (!Ids.isValid(pair.getKey())) {
                 throw body.invalid("metadata", "must have names of 1 to 64 characters of A-Za-z0-9_.-, as ids have");
             }
-            String value = Valid.text("metadata." + pair.getKey(), pair.getValue(), MAX_TEXT_CHARS);
+            String name = Valid.label("metadata", pair.getKey(), MAX_TEXT_CHARS);
+            String value = Valid.label("metadata." + name, pair.getValue(), MAX_TEXT_CHARS);
             bytes += pair.getKey().length() + value.getBytes(UTF_8).length;
         }
         if (bytes > Metadata.MAX_BYTES) {
