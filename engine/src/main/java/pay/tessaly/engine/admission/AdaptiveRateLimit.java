@@ -45,6 +45,7 @@ final class AdaptiveRateLimit {
     private static final double MAX_CALM_STEP_PER_S = 8;
 
     private static final long LIFT_MS = 20_000;
+    private static final double DOUBLING_MS = 4000;
 
     /** A rate under this gives too few refusals to learn from. So its limit is lifted for a trial, less often each time. */
     private static final double LOW_PER_S = 20;
@@ -86,9 +87,17 @@ final class AdaptiveRateLimit {
         return perS;
     }
 
-    /** The rate at which the gateway was last seen to be full, if that was lately. It outlasts the limit. */
+    /**
+     * The rate at which the gateway was last seen to be full, if that was lately. Once the limit is lifted it keeps
+     * doubling, so that polls neither come all at once nor stay slow. One refusal takes it back.
+     */
     double capacityPerS() {
-        return calmMs < 10 * LIFT_MS ? capacityPerS : Double.POSITIVE_INFINITY;
+        if (calmMs >= 10 * LIFT_MS) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return isOn() || calmMs <= LIFT_MS
+                ? capacityPerS
+                : capacityPerS * StrictMath.pow(2, (calmMs - LIFT_MS) / DOUBLING_MS);
     }
 
     void pass(long elapsedMs) {

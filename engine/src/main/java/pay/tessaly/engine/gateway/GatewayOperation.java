@@ -1,6 +1,8 @@
 package pay.tessaly.engine.gateway;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
@@ -20,7 +22,8 @@ public record GatewayOperation(
         long amount,
         String parent,
         String declineCode,
-        String actionUrl) {
+        String actionUrl,
+        long passedAtMs) {
     private static final int MAX_ID_CHARS = 32;
 
     /** A code is stored for ever and shown to clients, so anything else that a gateway puts there is dropped. */
@@ -46,6 +49,7 @@ public record GatewayOperation(
         String parent = "";
         String declineCode = "";
         String actionUrl = "";
+        long passedAtMs = GatewayResult.Decided.UNTOLD;
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
@@ -58,11 +62,23 @@ public record GatewayOperation(
                 case "parent" -> parent = parser.getValueAsString("");
                 case "decline_code" -> declineCode = declineCode(parser);
                 case "action_url" -> actionUrl = parser.getValueAsString("");
+                case "passed_at" -> passedAtMs = passedAtMs(parser);
                 default -> parser.skipChildren();
             }
         }
         return new GatewayOperation(
-                checkedId(id), type, reference, status, currency, amount, parent, declineCode, actionUrl);
+                checkedId(id), type, reference, status, currency, amount, parent, declineCode, actionUrl, passedAtMs);
+    }
+
+    /** The operation counts without it. */
+    private static long passedAtMs(JsonParser parser) {
+        String time = parser.getValueAsString("");
+        parser.skipChildren();
+        try {
+            return Instant.parse(time).toEpochMilli();
+        } catch (DateTimeException | ArithmeticException _) {
+            return GatewayResult.Decided.UNTOLD;
+        }
     }
 
     private static String declineCode(JsonParser parser) {
@@ -136,8 +152,8 @@ public record GatewayOperation(
             return new GatewayResult.Decided(true, checkedId(parent));
         }
         return switch (status) {
-            case "succeeded" -> new GatewayResult.Decided(true, id);
-            case "declined" -> new GatewayResult.Decided(false, id, declineCode);
+            case "succeeded" -> new GatewayResult.Decided(true, id, "", passedAtMs);
+            case "declined" -> new GatewayResult.Decided(false, id, declineCode, GatewayResult.Decided.UNTOLD);
             case "requires_action" ->
                 new GatewayResult.Pending(id, ACTION_URL.matcher(actionUrl).matches() ? actionUrl : "");
             default -> new GatewayResult.Pending(id);

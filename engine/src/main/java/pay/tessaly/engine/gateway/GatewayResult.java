@@ -6,9 +6,12 @@ import pay.tessaly.money.saga.Outcome;
 
 /** What one exchange with the gateway showed of an operation. */
 public sealed interface GatewayResult {
-    record Decided(boolean succeeded, String operation, String declineCode) implements GatewayResult {
+    /** @param passedAtMs when its shopper passed a challenge, or {@link #UNTOLD} */
+    record Decided(boolean succeeded, String operation, String declineCode, long passedAtMs) implements GatewayResult {
+        static final long UNTOLD = Long.MAX_VALUE;
+
         public Decided(boolean succeeded, String operation) {
-            this(succeeded, operation, "");
+            this(succeeded, operation, "", UNTOLD);
         }
 
         public Outcome toOutcome(OperationRef ref) {

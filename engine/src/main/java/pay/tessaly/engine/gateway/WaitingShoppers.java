@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +27,9 @@ import pay.tessaly.money.saga.Outcome;
  * Finds out how the {@link Challenges} of one leader's checkouts have ended: from a callback, by a read when the client says
  * that the shopper is back, or by a read when one falls due. It only reads, and saves nothing, since the next leader finds
  * them due as well.
+ *
+ * <p>A shopper who passed in time isn't timed out because a read was late or skipped. A wait is given up only after a
+ * {@link #lookLast last read}, which is sent after the deadline and never skipped, and so shows every pass before it.
  */
 public final class WaitingShoppers {
     /** So few reads at a time wait for the polls' share that they hold no other poll up. */
@@ -35,6 +39,9 @@ public final class WaitingShoppers {
     private static final long MAX_WAIT_MS = 1000;
 
     private static final int READS_FOR_A_RETURN = 5;
+
+    /** About a minute's worth. Then the void goes out all the same, and shows as stuck if it fails too. */
+    private static final int MAX_FAILED_LAST_LOOKS = 20;
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
@@ -48,6 +55,14 @@ public final class WaitingShoppers {
 
     /** By checkout whose shopper is back, how many reads are left. */
     private final Map<String, Integer> returned = new HashMap<>();
+
+    /** The checkouts whose deadline has passed, until their last read is answered. */
+    private final Set<String> lastLooks = new HashSet<>();
+
+    private final ArrayDeque<LastLook> unqueuedLastLooks = new ArrayDeque<>();
+    private int queuedLastLooks;
+
+    private record LastLook(String id, int failures, Runnable giveUp) {}
 
     private record Wait(GatewayCall call, Challenge challenge) {}
 
@@ -67,7 +82,7 @@ public final class WaitingShoppers {
 
     /** How many are awake only to be read. */
     public int dueCount() {
-        return due.size();
+        return due.size() + lastLooks.size();
     }
 
     /** Reads one that has fallen due but not expired, and parks it again if its shopper isn't done. Repeat it until then. */
@@ -88,7 +103,7 @@ public final class WaitingShoppers {
             queued++;
             capacity().enqueue(Priority.PAYOUT_POLL, dispatcher.loop(), () -> {
                 queued--;
-                read(id, over -> looked(id, over));
+                read(id, answer -> looked(id, isOver(answer)));
                 queueSome();
             });
         }
@@ -97,7 +112,46 @@ public final class WaitingShoppers {
     private void looked(String id, boolean over) {
         due.remove(id);
         if (!over) {
-            dispatcher.leader().propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
+            dispatcher.leader().propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.LOOK_LATER));
+        }
+    }
+
+    /** Reads one that has expired, and runs {@code giveUp} unless its shopper passed in time. Repeat it until either shows. */
+    public void lookLast(String id, Runnable giveUp) {
+        if (!mustWait.test(id) && lastLooks.add(id)) {
+            queueLast(new LastLook(id, 0, giveUp));
+        }
+    }
+
+    private void queueLast(LastLook look) {
+        unqueuedLastLooks.add(look);
+        queueSomeLast();
+    }
+
+    /** They rank with the voids that wait for them. */
+    private void queueSomeLast() {
+        while (queuedLastLooks < MAX_QUEUED && !unqueuedLastLooks.isEmpty()) {
+            LastLook look = unqueuedLastLooks.remove();
+            queuedLastLooks++;
+            capacity().enqueue(Priority.TRANSFER, dispatcher.loop(), () -> {
+                queuedLastLooks--;
+                read(look.id, answer -> lookedLast(look, answer));
+                queueSomeLast();
+            });
+        }
+    }
+
+    private void lookedLast(LastLook look, @Nullable GatewayResult answer) {
+        Wait wait = waitOf(look.id);
+        if (answer == null || wait == null || passedInTime(wait, answer)) {
+            lastLooks.remove(look.id);
+        } else if (answer.isOperation() || look.failures >= MAX_FAILED_LAST_LOOKS) {
+            lastLooks.remove(look.id);
+            look.giveUp.run();
+        } else {
+            int failures = look.failures + (answer instanceof GatewayResult.Throttled ? 0 : 1);
+            long pauseMs = InFlightCall.pauseMs(look.failures + 2, dispatcher.loop().random());
+            dispatcher.leader().later(pauseMs, () -> queueLast(new LastLook(look.id, failures, look.giveUp)));
         }
     }
 
@@ -110,9 +164,9 @@ public final class WaitingShoppers {
 
     private void readForReturn(String id) {
         returned.merge(id, -1, Integer::sum);
-        Runnable send = () -> read(id, over -> {
+        Runnable send = () -> read(id, answer -> {
             int left = returned.getOrDefault(id, 0);
-            if (over || left == 0) {
+            if (isOver(answer) || left == 0) {
                 returned.remove(id);
             } else {
                 long pauseMs = InFlightCall.pauseMs(
@@ -140,21 +194,35 @@ public final class WaitingShoppers {
         }
     }
 
-    /** @param then is told whether the wait is over */
-    private void read(String id, Consumer<Boolean> then) {
+    /** @param then gets the answer, or null if there is nothing for this leader to read */
+    private void read(String id, Consumer<@Nullable GatewayResult> then) {
         Wait wait = dispatcher.mayCall() ? waitOf(id) : null;
         if (wait == null) {
-            then.accept(true);
+            then.accept(null);
             return;
         }
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
             dispatcher.scheduler().observeUnqueued(answer, askedMs);
-            if (answer instanceof GatewayResult.Decided decided) {
+            if (passedInTime(wait, answer)) {
+                dispatcher.commit(new CheckoutCommand.PassedInTime(id));
+            } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
                 dispatcher.commit(Command.settle(decided.toOutcome(wait.call.ref())));
             }
-            then.accept(answer instanceof GatewayResult.Decided || !dispatcher.mayCall());
+            then.accept(dispatcher.mayCall() ? answer : null);
         });
+    }
+
+    private static boolean isOver(@Nullable GatewayResult answer) {
+        return answer == null || answer instanceof GatewayResult.Decided;
+    }
+
+    /** A pass was made no later than now, and no later than the gateway says. */
+    private boolean passedInTime(Wait wait, GatewayResult answer) {
+        return answer instanceof GatewayResult.Decided decided
+                && decided.succeeded()
+                && decided.operation().equals(wait.challenge.operation())
+                && !wait.challenge.hasExpired(Math.min(decided.passedAtMs(), dispatcher.loop().wallMs()));
     }
 
     private @Nullable Wait waitOf(String id) {

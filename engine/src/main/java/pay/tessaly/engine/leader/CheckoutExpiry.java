@@ -81,11 +81,13 @@ final class CheckoutExpiry {
         }
     }
 
-    /** One whose shopper still has time is only asked about. */
+    /** One whose shopper still has time is only asked about. One whose shopper has none is asked about first. */
     private void fellDue(Checkout idle) {
         Challenge challenge = idle.challenge();
-        if (challenge == null || challenge.hasExpired(loop.wallMs())) {
+        if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
             expired.add(idle.key());
+        } else if (challenge.hasExpired(loop.wallMs())) {
+            shoppers.lookLast(idle.key(), () -> expired.add(idle.key()));
         } else {
             shoppers.lookAt(idle.key());
         }
@@ -93,7 +95,7 @@ final class CheckoutExpiry {
 
     /** A hold ends at the time that it shows, even if its void is far back in the queue. */
     void beforeCapture(String id) {
-        if (orchestrator.find(id) instanceof Checkout checkout && hasExpired(checkout) && !mustWait.test(id)) {
+        if (orchestrator.find(id) instanceof Checkout checkout && !checkout.awaitsShopper() && hasExpired(checkout) && !mustWait.test(id)) {
             expire(id);
         }
     }

@@ -258,7 +258,7 @@ public final class Recovery {
     /** @param terms null if the whole checkout was captured. If its legs end alone by now, only the second command counts */
     private void askAgain(OperationRef capture, @Nullable LegTerms terms) {
         if (dispatcher.level().atLeast(FeatureLevel.V0_3)) {
-            leader.propose(new CheckoutCommand.PassedBeforeRestore(capture.owner()));
+            leader.propose(new CheckoutCommand.PassedInTime(capture.owner()));
         }
         if (terms == null) {
             leader.propose(new CheckoutCommand.Signal(capture.owner(), CheckoutCommand.Action.CAPTURE));

@@ -20,7 +20,7 @@ public final class Subjects {
             case CheckoutCommand.CancelLeg leg -> leg.id();
             case CheckoutCommand.Challenged asked -> asked.ref().owner();
             case CheckoutCommand.Resume resume -> resume.id();
-            case CheckoutCommand.PassedBeforeRestore passed -> passed.id();
+            case CheckoutCommand.PassedInTime passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();
             case CheckoutCommand.WatchHold watch -> watch.id();
             case CheckoutCommand.EndHoldWatch watch -> watch.id();

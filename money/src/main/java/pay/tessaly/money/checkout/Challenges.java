@@ -15,7 +15,8 @@ import pay.tessaly.money.saga.Verdict;
  * <ol>
  *   <li>The wait commits with the authorization's id before anyone sees its URL, so there is always something to void.
  *   <li>However it is given up, the authorization is voided, and that bars or releases a hold ({@link Checkout}).
- *   <li>A pass that is applied after the deadline counts as a timeout, so the deadline holds however late its void is.
+ *   <li>After the deadline a pass counts only with {@link #passedInTime proof} that it was made before, so the deadline
+ *       holds however late its void is.
  *   <li>No capture leaves before the pass has committed: such an order never {@link Checkout#mayCaptureEarly captures early}.
  * </ol>
  */
@@ -48,7 +49,10 @@ public final class Challenges {
         return Verdict.OK;
     }
 
-    /** Only the gateway's word on this very operation counts. A proof that its key made nothing is out of date. */
+    /**
+     * Only the gateway's word on this very operation counts. A proof that its key made nothing is out of date. A pass that
+     * is reported after the deadline may have been made before it, so that is left to the leader's last read.
+     */
     Reply end(String id, Outcome outcome, Context context) {
         Checkout waiting = outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION ? shard.findIdle(id) : null;
         Challenge challenge = waiting == null ? null : waiting.challenge();
@@ -56,18 +60,20 @@ public final class Challenges {
                 && challenge != null
                 && outcome.operation().equals(challenge.operation())
                 && outcome.ref().equals(authorizationOf(waiting))) {
-            if (challenge.hasExpired(context.nowMs())) {
-                waiting.expire(context);
-            } else {
+            if (!challenge.hasExpired(context.nowMs())) {
                 waiting.endWait(outcome, context);
+            } else if (outcome.result() == Outcome.Result.SUCCEEDED) {
+                return Verdict.OK;
+            } else {
+                waiting.expire(context);
             }
             save(waiting, waiting.reason() == Checkout.Reason.NONE, "authenticated", context);
         }
         return Verdict.OK;
     }
 
-    /** The lost cluster of a restore captured this checkout, so its shopper passed in time. */
-    Reply passedBeforeRestore(String id, Context context) {
+    /** It counts whenever it is applied, unless the wait has been given up. */
+    Reply passedInTime(String id, Context context) {
         Checkout checkout = shard.findIdle(id);
         Challenge challenge = checkout == null ? null : checkout.challenge();
         if (checkout != null && challenge != null) {

@@ -121,13 +121,16 @@ public final class Checkout implements Saga {
         return captureAsked || reason() == Reason.NONE ? Verdict.OK : Verdict.ALREADY_COMPENSATED;
     }
 
-    Verdict expire(Context context) {
-        if (context.nowMs() < dueMs()) {
-            return Verdict.OK;
-        }
-        if (steps.challenge != null && !steps.challenge.hasExpired(context.nowMs())) {
+    /** Its shopper wasn't done, or the gateway couldn't be asked. However late this is applied, it gives nothing up. */
+    Verdict lookLater(Context context) {
+        if (steps.challenge != null && context.nowMs() >= dueMs()) {
             steps.challenge = steps.challenge.lookedAt(context.nowMs());
-        } else {
+        }
+        return Verdict.OK;
+    }
+
+    Verdict expire(Context context) {
+        if (context.nowMs() >= (steps.challenge == null ? dueMs() : steps.challenge.expiresAtMs())) {
             if (phase == Phase.HELD && steps.perLeg != null) {
                 steps.perLeg.expire(context);
             } else {

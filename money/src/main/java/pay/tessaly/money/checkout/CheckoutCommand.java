@@ -29,7 +29,7 @@ public sealed interface CheckoutCommand extends Command {
     int REFUND_ALL = 60;
     int CHALLENGED = 70;
     int RESUME = 71;
-    int PASSED_BEFORE_RESTORE = 72;
+    int PASSED_IN_TIME = 72;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -92,7 +92,9 @@ public sealed interface CheckoutCommand extends Command {
     enum Action {
         CANCEL,
         CAPTURE,
-        EXPIRE;
+        EXPIRE,
+        /** Only for one that waits for its shopper, so no shard below {@link FeatureLevel#V0_3} is sent it. */
+        LOOK_LATER;
 
         static final List<Action> ALL = List.of(values());
     }
@@ -155,8 +157,8 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** The gateway has a capture of a checkout that waited for its shopper in the backup. */
-    record PassedBeforeRestore(String id) implements CheckoutCommand {
+    /** A read shows that the shopper passed before the deadline, or after a restore a capture does. */
+    record PassedInTime(String id) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
             return FeatureLevel.V0_3;
@@ -164,7 +166,7 @@ public sealed interface CheckoutCommand extends Command {
 
         @Override
         public void write(Encoder out) {
-            out.number(PASSED_BEFORE_RESTORE).text(id);
+            out.number(PASSED_IN_TIME).text(id);
         }
     }
 
@@ -319,7 +321,7 @@ public sealed interface CheckoutCommand extends Command {
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
             case CHALLENGED -> new Challenged(OperationRef.read(in), in.text(), in.text());
             case RESUME -> new Resume(in.text());
-            case PASSED_BEFORE_RESTORE -> new PassedBeforeRestore(in.text());
+            case PASSED_IN_TIME -> new PassedInTime(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case WATCH_HOLD -> new WatchHold(in.text());
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());

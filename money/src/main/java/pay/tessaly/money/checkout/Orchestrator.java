@@ -85,7 +85,7 @@ public final class Orchestrator implements SagaStateMachine {
                 change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);
             case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
-            case CheckoutCommand.PassedBeforeRestore(String id) -> challenges.passedBeforeRestore(id, context);
+            case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.WakeDue(int limit) -> {
@@ -216,7 +216,7 @@ public final class Orchestrator implements SagaStateMachine {
     }
 
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
-        if (checkout.perLeg() != null && action != CheckoutCommand.Action.EXPIRE) {
+        if (checkout.perLeg() != null && action != CheckoutCommand.Action.EXPIRE && action != CheckoutCommand.Action.LOOK_LATER) {
             boolean agrees = action == CheckoutCommand.Action.CANCEL && checkout.reason() != Checkout.Reason.NONE;
             return agrees ? Verdict.OK : Verdict.CAPTURED_PER_LEG;
         }
@@ -224,6 +224,7 @@ public final class Orchestrator implements SagaStateMachine {
             case CANCEL -> checkout.cancel(Checkout.Reason.CANCELED, context);
             case CAPTURE -> checkout.capture(context);
             case EXPIRE -> checkout.expire(context);
+            case LOOK_LATER -> checkout.lookLater(context);
         };
     }
 

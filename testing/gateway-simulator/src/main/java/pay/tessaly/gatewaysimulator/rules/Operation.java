@@ -139,6 +139,13 @@ record Operation(int handle, ByteBuffer chunk, int at) {
         return undecided ? 0 : createdUs() + chunk.getInt(at + DECIDED_AFTER);
     }
 
+    /** Whether its shopper passed a challenge, and soon enough for {@link #decidedUs} to be exact. */
+    boolean hasTimeOfPass() {
+        return type() == OperationType.AUTHORIZATION
+                && magic() == Magic.CHALLENGE
+                && chunk.getInt(at + DECIDED_AFTER) < Integer.MAX_VALUE;
+    }
+
     void decide(long nowUs) {
         chunk.put(at + STATUS, (byte) decline().outcome().ordinal()).putInt(at + DECIDED_AFTER, ageUs(nowUs));
         workUntil(nowUs);

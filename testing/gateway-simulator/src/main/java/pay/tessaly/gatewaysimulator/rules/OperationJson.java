@@ -1,6 +1,7 @@
 package pay.tessaly.gatewaysimulator.rules;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -76,6 +77,9 @@ record OperationJson(Book book) {
         }
         if (status == OperationStatus.REQUIRES_ACTION) {
             json.writeStringProperty("action_url", book.address + Challenges.PREFIX + book.ids.id(operation.handle()));
+        }
+        if (status == OperationStatus.SUCCEEDED && operation.hasTimeOfPass()) {
+            json.writeStringProperty("passed_at", Instant.ofEpochMilli(operation.decidedUs() / 1000).toString());
         }
         json.writeObjectPropertyStart("metadata");
         labels.metadata().forEach(json::writeStringProperty);
