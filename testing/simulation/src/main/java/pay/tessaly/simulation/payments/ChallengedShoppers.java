@@ -246,7 +246,8 @@ public final class ChallengedShoppers implements Scenario {
             case "authorization_declined" -> visit.failed || visit.page == null;
             case "timed_out" ->
                 ending.number("timeout_s") < 900
-                        || ending.body().at("/three_d_secure/timeout_s").asInt() < 600;
+                        || (ending.body().at("/three_d_secure/timeout_s").asInt() < 600
+                                && visit.passedMs >= visit.expiresMs - SKEW_MS);
             default -> !late;
         };
         Violation.unless(reasonIsRight, "it ended wrongly: %s", ending);
