@@ -26,7 +26,10 @@ final class CardNumbers {
 
     /** For a program's label. One timestamp or order number in ten has a valid check digit, so it must also begin as a card's does. */
     static boolean occursInLabel(String text) {
-        return !text.isEmpty() && occursIn(text, digits -> isCardNumber(digits) && ISSUED.matcher(digits).matches());
+        return !text.isEmpty()
+                && occursIn(
+                        text,
+                        digits -> isCardNumber(digits) && ISSUED.matcher(digits).matches());
     }
 
     private static boolean occursIn(String text, Predicate<CharSequence> isCard) {

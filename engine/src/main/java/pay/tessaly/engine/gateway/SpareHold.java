@@ -53,7 +53,7 @@ final class SpareHold {
     }
 
     private void onCapture(Checkout checkout, GatewayCall capture, GatewayResult found) {
-        if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, _, _)
+        if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, String _, long _)
                 && succeeded
                 && !operation.equals(checkout.steps().capture(leg).operation())
                 && attempt <= MAX_REFUND_KEYS) {

@@ -150,7 +150,8 @@ public final class WaitingShoppers {
             look.giveUp.run();
         } else {
             int failures = look.failures + (answer instanceof GatewayResult.Throttled ? 0 : 1);
-            long pauseMs = InFlightCall.pauseMs(look.failures + 2, dispatcher.loop().random());
+            long pauseMs =
+                    InFlightCall.pauseMs(look.failures + 2, dispatcher.loop().random());
             dispatcher.leader().later(pauseMs, () -> queueLast(new LastLook(look.id, failures, look.giveUp)));
         }
     }
@@ -222,7 +223,8 @@ public final class WaitingShoppers {
         return answer instanceof GatewayResult.Decided decided
                 && decided.succeeded()
                 && decided.operation().equals(wait.challenge.operation())
-                && !wait.challenge.hasExpired(Math.min(decided.passedAtMs(), dispatcher.loop().wallMs()));
+                && !wait.challenge.hasExpired(
+                        Math.min(decided.passedAtMs(), dispatcher.loop().wallMs()));
     }
 
     private @Nullable Wait waitOf(String id) {

@@ -95,7 +95,10 @@ final class CheckoutExpiry {
 
     /** A hold ends at the time that it shows, even if its void is far back in the queue. */
     void beforeCapture(String id) {
-        if (orchestrator.find(id) instanceof Checkout checkout && !checkout.awaitsShopper() && hasExpired(checkout) && !mustWait.test(id)) {
+        if (orchestrator.find(id) instanceof Checkout checkout
+                && !checkout.awaitsShopper()
+                && hasExpired(checkout)
+                && !mustWait.test(id)) {
             expire(id);
         }
     }

@@ -216,7 +216,9 @@ public final class Orchestrator implements SagaStateMachine {
     }
 
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
-        if (checkout.perLeg() != null && action != CheckoutCommand.Action.EXPIRE && action != CheckoutCommand.Action.LOOK_LATER) {
+        if (checkout.perLeg() != null
+                && action != CheckoutCommand.Action.EXPIRE
+                && action != CheckoutCommand.Action.LOOK_LATER) {
             boolean agrees = action == CheckoutCommand.Action.CANCEL && checkout.reason() != Checkout.Reason.NONE;
             return agrees ? Verdict.OK : Verdict.CAPTURED_PER_LEG;
         }

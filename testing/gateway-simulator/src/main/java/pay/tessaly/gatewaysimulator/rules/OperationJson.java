@@ -79,7 +79,9 @@ record OperationJson(Book book) {
             json.writeStringProperty("action_url", book.address + Challenges.PREFIX + book.ids.id(operation.handle()));
         }
         if (status == OperationStatus.SUCCEEDED && operation.hasTimeOfPass()) {
-            json.writeStringProperty("passed_at", Instant.ofEpochMilli(operation.decidedUs() / 1000).toString());
+            json.writeStringProperty(
+                    "passed_at",
+                    Instant.ofEpochMilli(operation.decidedUs() / 1000).toString());
         }
         json.writeObjectPropertyStart("metadata");
         labels.metadata().forEach(json::writeStringProperty);

@@ -72,8 +72,14 @@ public record WaitingCrowd(World world) implements Scenario {
         String path = "/v1/checkouts/" + id;
         for (int lateMs : List.of(-MARGIN_MS, MARGIN_MS)) {
             Reply waiting = world.client().await("PUT", path + lateMs + "?wait=9", ORDER.replace("3600", "5"));
-            long expiresMs = Instant.parse(waiting.body().at("/action/expires_at").asString()).toEpochMilli();
-            world.time().passMs(expiresMs + lateMs - Timeline.EPOCH_MS - world.time().nowMs());
+            long expiresMs = Instant.parse(
+                            waiting.body().at("/action/expires_at").asString())
+                    .toEpochMilli();
+            world.time()
+                    .passMs(expiresMs
+                            + lateMs
+                            - Timeline.EPOCH_MS
+                            - world.time().nowMs());
             pass(waiting);
             world.time().passMs(15_000);
             shop.expectAll(1, _ -> path + lateMs, lateMs < 0 ? "completed" : "compensated");

@@ -46,7 +46,8 @@ final class Amendments {
     }
 
     /** Each change came before the earlier version, between the two, or after the later one. */
-    private static boolean canMake(List<Change> changes, Map<Figure, Long> start, Map<Figure, Long> growth, int versions) {
+    private static boolean canMake(
+            List<Change> changes, Map<Figure, Long> start, Map<Figure, Long> growth, int versions) {
         if (changes.isEmpty() || versions < 0) {
             return versions == 0 && isZero(start) && isZero(growth);
         }
@@ -78,12 +79,14 @@ final class Amendments {
                     case "refund.succeeded", "chargeback.booked" -> List.of(1);
                     case "refund.returned" -> data.has("refund") ? List.of(-1) : List.of();
                     case "chargeback.reversed" -> List.of(-1);
-                    case "refund.failed" -> data.path("reason").asString().equals("declined") ? List.of(1, -1) : List.of();
+                    case "refund.failed" ->
+                        data.path("reason").asString().equals("declined") ? List.of(1, -1) : List.of();
                     default -> List.of();
                 };
-                Figure figure =
-                        new Figure(data.path("seller").asString(""), type.startsWith("refund.") ? REFUNDED : CHARGED_BACK);
-                signs.forEach(sign -> changes.add(new Change(figure, sign * data.path("amount").asLong())));
+                Figure figure = new Figure(
+                        data.path("seller").asString(""), type.startsWith("refund.") ? REFUNDED : CHARGED_BACK);
+                signs.forEach(sign -> changes.add(
+                        new Change(figure, sign * data.path("amount").asLong())));
             }
         }
         return changes;
@@ -92,7 +95,9 @@ final class Amendments {
     private static Map<Figure, Long> figures(JsonNode checkout) {
         Map<Figure, Long> figures = new HashMap<>();
         for (JsonNode leg : checkout.path("legs")) {
-            RETURNS.forEach(field -> figures.put(new Figure(leg.path("seller").asString(), field), leg.path(field).asLong(0)));
+            RETURNS.forEach(field -> figures.put(
+                    new Figure(leg.path("seller").asString(), field),
+                    leg.path(field).asLong(0)));
         }
         return figures;
     }
@@ -100,7 +105,10 @@ final class Amendments {
     private static boolean addsUp(JsonNode checkout) {
         return RETURNS.stream()
                 .allMatch(field -> checkout.path(field).asLong(0)
-                        == checkout.path("legs").valueStream().mapToLong(leg -> leg.path(field).asLong(0)).sum());
+                        == checkout.path("legs")
+                                .valueStream()
+                                .mapToLong(leg -> leg.path(field).asLong(0))
+                                .sum());
     }
 
     private static int version(JsonNode checkout) {

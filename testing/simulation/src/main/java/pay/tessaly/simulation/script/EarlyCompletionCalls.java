@@ -66,7 +66,8 @@ public final class EarlyCompletionCalls implements Scenario {
         stage.letThrough(_ -> true);
         stage.passMs(5000);
         Reply last = world.client().await("GET", PATH, "");
-        Violation.unless(last.body().equals(refunded(seen)), "it ends as %s, and not as %s with its refund", last, seen);
+        Violation.unless(
+                last.body().equals(refunded(seen)), "it ends as %s, and not as %s with its refund", last, seen);
         time.count("early completions whose leader " + fate, 1);
     }
 
@@ -83,7 +84,9 @@ public final class EarlyCompletionCalls implements Scenario {
     /** A checkout shows a refund from when that is pending. */
     private void refundAnswered(Reply reply) {
         Violation.unless(
-                reply.isSuccess() && !reply.text("status").equals("failed"), "after a client saw it completed: %s", reply);
+                reply.isSuccess() && !reply.text("status").equals("failed"),
+                "after a client saw it completed: %s",
+                reply);
         refundSeenUs = Math.min(refundSeenUs, reply.receivedUs());
     }
 

@@ -25,7 +25,13 @@ class AmendmentsTest {
             6, 7, 5, 0, chargeback.booked, '',               false
             """)
     void onlyTheFeedsChangesExplainADifference(
-            int version, int refunded, int toldVersion, int toldRefunded, String type, String reason, boolean explains) {
+            int version,
+            int refunded,
+            int toldVersion,
+            int toldRefunded,
+            String type,
+            String reason,
+            boolean explains) {
         String change = "{\"checkout\": \"c\", \"seller\": \"s\", \"amount\": 7, \"reason\": \"%s\"}".formatted(reason);
         List<JsonNode> events =
                 List.of(event("checkout.completed", checkout(toldVersion, toldRefunded)), event(type, change));
