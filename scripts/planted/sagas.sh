@@ -5,5 +5,5 @@
 plant page-left-unfinished holds saga/DeadlineIndex 'if (next < page.size())' 'if (false)'
 plant deadlines-not-loaded holds saga/DeadlineIndex 'unpaged.addAll(in.list(Deadline::read));' 'in.list(Deadline::read);'
 plant ended-hold-woken holds saga/ParkedSagas 'latest.position() == position' true
-plant capture-after-expiry holds leader/CheckoutExpiry 'hasExpired(checkout) && !mustWait.test(id)' false
+plant capture-after-expiry holds leader/CheckoutExpiry '!checkout.awaitsShopper()' false
 plant old-holds-not-parked old-holds leader/CheckoutExpiry 'unparked.addAll(orchestrator.undecidedCheckouts());' ''
