@@ -65,5 +65,13 @@ without a dead seat 0, 1 or 2. That takes groups of any three seats, in every me
 | 14,000 on five, which is overload | 448, 530 | 464, 478 | |
 
 That is 7% in the first row, and under the third that was set as the limit, so five is the default from five nodes up. The figure is probably too low. Rounds take
-whatever CPU there is, so on a crowded machine five replicas pay with larger batches and longer waits, and under overload two followers may simply lag. A quiet machine's peak
-rate is the better measure, and is still to be taken.
+whatever CPU there is, so on a crowded machine five replicas pay with larger batches and longer waits, and under overload two followers may simply lag.
+
+So it was measured again on five separate machines of four cores, at 20,000 a second, with 3755583. The runs were in turn, and ended before their audits.
+
+| Replicas | CPU a checkout, us | Accepted | The outbox's step on one node, ms |
+| --- | --- | --- | --- |
+| Three | 387, 365, 360 | 100%, 100%, 100% | 192, 145, 98 |
+| Five | 415, 408, 387 | 99.1%, 99.9%, 100% | 300, 264, 158 |
+
+That is 7% to 12%, so the default stands. The larger price is time: the outbox's step took over half as long again.

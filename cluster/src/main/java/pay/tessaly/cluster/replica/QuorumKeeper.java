@@ -18,8 +18,11 @@ import pay.tessaly.cluster.store.ShardLog;
 final class QuorumKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
 
-    /** Longer than a restart, a pause or a network's hiccup. */
-    private static final long SILENT_MS = 20_000;
+    /**
+     * Longer than a restart or a network's hiccup. The manual promises 20 s: a new leader starts the count again, and
+     * leaders change for some seconds after a node dies.
+     */
+    private static final long SILENT_MS = 11_000;
 
     /** Several heartbeats. It applies while a replica waits to stop, or an operator has given a node up. */
     private static final long SILENT_IN_HURRY_MS = 1000;
