@@ -86,8 +86,8 @@ once a minute. That refused up to 11% of checkouts among real strays, in 4 seeds
 **A look-up for ever.** On real processes, a limit of 100 a second that began together with a job of captures left the gateway full while about 10 captures a second were taken.
 A refused call needs a look-up after 10 s, which allows a copy for 10 s more, and that copy went to the end of a longer queue. It now goes first (`sudden-limit`).
 
-**Still open.** `payout-run` fails 2 or 3 seeds of 24. In one, the run's node had 2.5% of its calls refused and the others 60%: its evenly
-spaced calls took each place as it freed. With transfers at random intervals, which isn't built in yet, seeds 1 to 104 passed, of which the last 40 had no part in the choice. Doing that for every call failed 3 of 12 seeds of `brownout`.
+**Even spacing.** `payout-run` failed 2 or 3 seeds of 24. In one, the run's node had 2.5% of its calls refused and the others 60%: its evenly
+spaced calls took each place as it freed. Transfers now leave at random intervals, and seeds 1 to 104 pass, of which the last 40 had no part in the choice. Doing that for every call failed 3 of 12 seeds of `brownout`.
 A gentler start for the run, smaller cuts and a quicker recovery for the other nodes each still failed 2 of 32.
 
 ## Slow answers

@@ -77,7 +77,10 @@ public final class GatewayCapacity {
             if (next == null) {
                 break;
             }
-            callTokens.take(1);
+            // Evenly spaced, a run's calls would take each of the gateway's places as it frees, and leave other nodes
+            // the refusals.
+            callTokens.take(
+                    next.priority() == Priority.TRANSFER ? timer.random().nextExponential() : 1);
             pollTokens.take(next.priority().isPoll() ? 1 : 0);
             next.loop().execute(next.send());
         }
