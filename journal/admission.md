@@ -88,6 +88,22 @@ The price: with pauses of 150 ms, as little as 90% is accepted 11 to 21 s after 
 to nothing at any overload made that 85%. Two rooms, a tight one only under overload, left the p99 at 526 ms for 1.1.
 A run on three cores showed nothing, since the machine was too crowded for the load generator to keep its rate.
 
+## A stall is a silence
+
+`spike.json` at 25,000 on 18 cores offers about what three nodes can do. There the queue rose and fell all the time, and each rise passed for a stall and got
+its 750 ms. The limit on a submit's p99 is 500 ms.
+
+| Rule | Submit p99, ms |
+| --- | --- |
+| 0.2.2 | 182, 184, 146 |
+| An allowance that refusals use up, in turn with those | **506**, 392, **545** |
+| The same, on a second machine | **871** |
+| There, with refusals that cost four times as much | **841** |
+| There, with an allowance that follows the longest recent silence | 359, 269, 204 |
+
+The wrong guess was that the allowance lasted too long into the overload. The slow seconds came later, when nothing was being refused.
+In a real stall nothing is saved, and in these rises saves went on at full pace. The last three rows weren't run in turn.
+
 ## A stall is not overload
 
 With those rules, a stall of 200 ms at peak turned checkouts away, to come back a second later, where they would have waited. Once

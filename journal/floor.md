@@ -4,9 +4,8 @@
 disk. The floor is a small program that makes only a checkout's network calls and synced writes. It isn't part of this
 repository. The gap to it is what the design and the code cost.
 
-**Method.** Virtual machines of four cores, at least 3 ms apart, with gateways and load on others. The workload is a
-steady sale. **Each row is one run**, and the program of each row ran on the same machines as its neighbours. CPU counts
-all replicas and the kernel. The packets of these machines go through a tunnel, which is charged to them.
+**Method.** [Performance](../docs/performance.md#separate-machines) has the method and the final series. This page has the runs on the way there,
+one each, on virtual machines of four cores. CPU counts all replicas, and leaves out the tunnel that carries these machines' packets.
 
 | Servers | Offered a second | Program | Accepted | Added p50 / p99, ms | CPU for each offered, us |
 | --- | --- | --- | --- | --- | --- |
@@ -23,10 +22,13 @@ all replicas and the kernel. The packets of these machines go through a tunnel, 
 
 The runs on 24 machines ended before their audits did, so they show cost and nothing about correctness.
 
-**The goal is missed.** The product takes 2.4 to 3.7 times the floor's CPU, and three machines don't carry 25,000.
-[Fewer commits](overlapped-commits.md) and [fewer packets](packets.md) saved no CPU: on 24 machines the segments for a
-checkout fell from 20 to 13, and CPU rose by 17% over 0.2.2. Which of this release's changes costs that wasn't isolated.
-The row at 82% is [a fault that these runs found](slow-nodes.md#a-cascade-on-busy-machines).
+**The goal is missed.** [Fewer commits](overlapped-commits.md) and [fewer packets](packets.md) saved time but no CPU: on 24 machines the segments for a
+checkout fell from 20 to 13, and CPU rose by 17% over 0.2.2. [Less work behind the commit](behind-the-commit.md) came after that,
+and its page also sets the two profiles side by side. The row at 82% is [a fault that these runs found](slow-nodes.md#a-cascade-on-busy-machines).
+
+**The roofline.** A server has four cores, and under load the tunnel takes about 1.5 of them, whichever program runs. No run kept more than
+3.4 busy, and the hosts stole more time from the busier ones. That leaves at most 1.9 cores, or 230 us a checkout at 25,000 on three machines, with no slack for a
+queue to drain. The floor needs 93, and the product about 280 for each that it accepts.
 
 ## Where the CPU goes
 
@@ -62,5 +64,5 @@ checkout falls as a setting gets worse. Only CPU for each accepted one compares,
 
 [Behind the commit](behind-the-commit.md) has the floor's own profile beside the product's, and later attempts.
 
-**Not tried:** followers that store a leader's results without running the saga again, and a collector without long pauses
-on small nodes. They address the largest share of the profile and the p99.
+[Fewer reactors and shards](reactors-and-shards.md) has the later trials. Followers that store a leader's results, and other collectors, had lost on one machine
+and weren't tried again here.

@@ -9,6 +9,9 @@ package pay.tessaly.engine.admission;
  *
  * <p>How far it may go beyond its room is its <em>patience</em>, which refusals and a full queue use up, and calm brings back. Otherwise a
  * load just over capacity would pass for one stall after another, and what is accepted would always wait as long as in one.
+ *
+ * <p>A stall also shows as a silence, in which nothing is saved. A queue that grows while saves go on is no stall, so it
+ * may go beyond its room by little more than the longest recent silence.
  */
 public final class PendingWrites {
     /** The wait that overload is held to. */
@@ -61,9 +64,15 @@ public final class PendingWrites {
     private int mostWaiting;
     private double patienceMs = STALL_MS;
 
+    /** When a write last ended, or the queue was last empty. */
+    private long progressMs;
+
+    private double longestSilenceMs = STALL_MS;
+
     PendingWrites(double minPacePerS, long nowMs) {
         this.minPacePerS = minPacePerS;
         updatedMs = nowMs;
+        progressMs = nowMs;
     }
 
     public synchronized boolean admits(long nowMs) {
@@ -74,7 +83,7 @@ public final class PendingWrites {
         if (excessMs >= STALL_MS || (full && hasOutgrownAStall(nowMs))) {
             startOverload();
         }
-        if (excessMs >= patienceMs || (isOverloaded() && (full || riseTokens < 1))) {
+        if (excessMs >= allowedExcessMs() || (isOverloaded() && (full || riseTokens < 1))) {
             refused.add(1);
             patienceMs = Math.max(0, patienceMs - REFUSAL_COST * 1000 / pacePerS());
             return false;
@@ -100,6 +109,7 @@ public final class PendingWrites {
         if (tookMs > STALL_MS + 2 * baselineMs) {
             startOverload();
         }
+        progressMs = updatedMs;
         if (--waiting < room()) {
             fullSinceMs = NEVER;
         }
@@ -116,6 +126,7 @@ public final class PendingWrites {
         baselineMs = Math.max(baselineMs, UNKNOWN_BASELINE_MS);
         refused.set(0);
         patienceMs = STALL_MS;
+        longestSilenceMs = STALL_MS;
         fullSinceMs = NEVER;
     }
 
@@ -128,11 +139,18 @@ public final class PendingWrites {
             riseTokens = Math.min(room(), riseTokens + MAX_RISE * pacePerS() * elapsedMs / 1000);
             usual.pass(elapsedMs);
             updatePatience(elapsedMs);
+            progressMs = waiting == 0 ? nowMs : progressMs;
+            longestSilenceMs = Math.clamp(
+                    Math.max(longestSilenceMs - PATIENCE_FALL * elapsedMs, (double) (nowMs - progressMs)), 0, STALL_MS);
             // Under overload no save is quick. But if refusing only lowers the pace, the delay wasn't a queue.
             if (!isOverloaded() || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
                 baselineMs = Math.min(MAX_BASELINE_MS, baselineMs + BASELINE_RISE * elapsedMs);
             }
         }
+    }
+
+    private double allowedExcessMs() {
+        return Math.min(patienceMs, TARGET_DELAY_MS + baselineMs + longestSilenceMs);
     }
 
     private void updatePatience(long elapsedMs) {
