@@ -28,8 +28,8 @@ runs; the cold figures showed how long that can hold a reactor, and it now reads
 ## Amounts in the checkout
 
 Each leg's balance was on record already, but showing it would have cost every status read a look-up for each leg. A checkout
-now holds a copy, and a final one is appended again when that changes. One from 0.2 is completed as it is read, so its
-version rises only once.
+now holds a copy, and a final one is appended again when that changes. One from 0.2 is completed as it is read, and stored
+again at its next change. At first its version rose only once, so two sets of amounts could share one.
 
 That broke an unstated rule, that a checkout has one final record. Reconciliation looked the latest up, found no movements,
 and called a duplicate row missing. The simulation found it. Two checks also took a completed checkout to be immutable.

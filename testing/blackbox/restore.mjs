@@ -6,8 +6,8 @@ import { ASKED_TYPES } from "./witnesses.mjs";
 /** @import { Stage } from "./stage.mjs" */
 
 /**
- * By the manual, a hold's cancel gets 503 until 65 s after its shard's last change of leader, and its 60 s start once
- * it is accepted. The rest is for the leaders to go back to the killed node, and for the client's pause.
+ * By the manual, a hold's cancel or capture gets 503 until 65 s after its shard's last change of leader, and its 60 s
+ * start once it is accepted. The rest is for the leaders to go back to the killed node, and for the client's pause.
  */
 const HOLD_LOOK_UP_MS = 85_000;
 
@@ -119,10 +119,11 @@ export async function restore(stage) {
         const calls = callsOn(path);
         if (type !== "checkout" || calls.some((call) => isOk(call) && isFinal(call.answer) && call.done < deadline))
           continue;
-        const heldUp = calls.some(({ verb, status }) => verb === "cancel" && status === 503);
-        const cancel = calls.find((call) => call.verb === "cancel" && isOk(call));
-        const isExcused = heldUp && cancel && cancel.done <= start + HOLD_LOOK_UP_MS;
-        if (!isExcused || !(await holdEndsBy(stage, path, cancel.done + SETTLE_MS))) late.push(path);
+        const endings = calls.filter(({ verb }) => verb === "cancel" || verb === "capture");
+        const heldUp = endings.some(({ status }) => status === 503);
+        const ending = endings.find(isOk);
+        const isExcused = heldUp && ending && ending.done <= start + HOLD_LOOK_UP_MS;
+        if (!isExcused || !(await holdEndsBy(stage, path, ending.done + SETTLE_MS))) late.push(path);
       }
       if (late.length > 0)
         throw new Error(`${late.length} checkouts weren't final: ${JSON.stringify(late.slice(0, 3))}`);

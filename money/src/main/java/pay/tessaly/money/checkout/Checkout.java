@@ -82,6 +82,9 @@ public final class Checkout implements Saga {
     long changedAtMs;
     Returns returns = Returns.NONE;
 
+    /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
+    private int versionOnceRestated;
+
     Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
         this.order = order;
@@ -270,9 +273,25 @@ public final class Checkout implements Saga {
         return returns;
     }
 
-    void restate(Returns now) {
-        version += now.equals(returns) ? 0 : 1;
+    /** Returns whether it has changed, and so must be stored again. */
+    boolean restate(Returns now) {
+        if (now.equals(returns) && versionOnceRestated == 0) {
+            return false;
+        }
+        version = versionOnceRestated == 0 ? version + 1 : versionOnceRestated;
+        versionOnceRestated = 0;
         returns = now;
+        return true;
+    }
+
+    /**
+     * For a record of release 0.2, which has no amounts. It is read with today's, so a change can't be seen by comparing them, and
+     * must get a version above any that it has been shown with.
+     */
+    void fillInReturns(Returns now) {
+        int stored = version;
+        restate(now);
+        versionOnceRestated = stored + 2;
     }
 
     /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */

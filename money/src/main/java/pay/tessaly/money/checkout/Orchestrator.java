@@ -354,7 +354,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     void endFirstLevelAt(long position) {
         firstLevelEnd = position;
-        checkouts.completeWhenRead(position, old -> old.restate(Returns.of(old, refundable)));
+        checkouts.completeWhenRead(position, old -> old.fillInReturns(Returns.of(old, refundable)));
     }
 
     @Override

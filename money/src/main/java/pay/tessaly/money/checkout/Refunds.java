@@ -147,11 +147,9 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
     void restate(String id, Context context) {
         if (context.level().atLeast(FeatureLevel.V0_3)) {
             Checkout checkout = requireNonNull(checkouts.find(id));
-            Returns now = Returns.of(checkout, refundable);
-            if (now.equals(checkout.returns())) {
+            if (!checkout.restate(Returns.of(checkout, refundable))) {
                 return;
             }
-            checkout.restate(now);
             if (checkout.isFinal()) {
                 // Its first final record stays the only one that tells of its end, or that reconciliation books.
                 archive.append(Stored.RESTATED, id, checkout);

@@ -79,6 +79,21 @@ class DataFolderTest {
         assertThat(put(world, "/v1/verifications/v", "{}")).isEqualTo("passed");
     }
 
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aFurtherRefundRaisesTheVersionOfAnOrderOf(Path release) throws IOException {
+        World world = startOn(release);
+        world.time().passMs(10_000);
+        JsonNode before = world.client().get("/v1/checkouts/done-0");
+
+        put(world, "/v1/checkouts/done-0/refunds/further", "{\"seller\": \"bo\", \"amount\": 5}");
+
+        JsonNode after = world.client().get("/v1/checkouts/done-0");
+        assertThat(after.path("refunded").asLong()).isEqualTo(205);
+        assertThat(after.path("version").asInt())
+                .isGreaterThan(before.path("version").asInt());
+    }
+
     private static void assertSearchesFindOldOrders(World world) {
         assertThat(world.client()
                         .get("/v1/checkouts/done-0/refunds")

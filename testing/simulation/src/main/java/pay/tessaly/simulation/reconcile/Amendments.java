@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,27 +23,33 @@ final class Amendments {
 
     private Amendments() {}
 
-    /** Whether an event tells of this checkout's end, but for such changes. */
-    static boolean explain(JsonNode shown, List<JsonNode> events) {
+    /**
+     * Whether an event tells of this checkout's end, but for such changes.
+     *
+     * @param mayBeOld whether it may have ended under release 0.2, which gave such changes no versions of their own
+     */
+    static boolean explain(JsonNode shown, List<JsonNode> events, boolean mayBeOld) {
         return shown.has("legs")
                 && events.stream()
                         .map(event -> event.path("data"))
                         .filter(told -> told.path("id").equals(shown.path("id")))
                         .filter(told -> withoutReturns(told).equals(withoutReturns(shown)))
                         .anyMatch(told -> version(told) < version(shown)
-                                ? leadsTo(told, shown, events)
-                                : leadsTo(shown, told, events));
+                                ? leadsTo(told, shown, events, mayBeOld)
+                                : leadsTo(shown, told, events, mayBeOld));
     }
 
-    private static boolean leadsTo(JsonNode earlier, JsonNode later, List<JsonNode> events) {
+    private static boolean leadsTo(JsonNode earlier, JsonNode later, List<JsonNode> events, boolean mayBeOld) {
         Map<Figure, Long> start = figures(earlier);
         Map<Figure, Long> growth = figures(later);
         start.forEach((figure, amount) -> growth.merge(figure, -amount, Long::sum));
         int versions = version(later) - version(earlier);
+        List<Change> changes = changes(earlier.path("id"), events);
+        IntStream counts = mayBeOld ? IntStream.rangeClosed(1, changes.size()) : IntStream.of(versions);
         return versions > 0
                 && addsUp(earlier)
                 && addsUp(later)
-                && canMake(changes(earlier.path("id"), events), start, growth, versions);
+                && counts.anyMatch(count -> canMake(changes, start, growth, count));
     }
 
     /** Each change came before the earlier version, between the two, or after the later one. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -32,12 +33,14 @@ public final class Subscribers implements Scenario {
     private String cursor = "";
     private final Set<String> refused = new HashSet<>();
     private final int refusesOneIn;
+    private final boolean foundedByOldRelease;
     private boolean refusing = true;
     private boolean reading;
 
     /** Adds its webhook and then starts the traffic. It lets time pass, so it is made before any fault is drawn. */
     public Subscribers(World world) {
         this.world = world;
+        foundedByOldRelease = world.build() != FeatureLevel.LATEST;
         refusesOneIn = world.time().any(List.of(2, 10, Integer.MAX_VALUE));
         world.receiveWebhooks(this::receive);
         Reply added = world.client()
@@ -93,7 +96,8 @@ public final class Subscribers implements Scenario {
         trade.endings()
                 .values()
                 .forEach(ending -> Violation.unless(
-                        outcomes.contains(ending.body()) || Amendments.explain(ending.body(), followed),
+                        outcomes.contains(ending.body())
+                                || Amendments.explain(ending.body(), followed, foundedByOldRelease),
                         "no event tells of %s",
                         ending));
         Violation.unless(

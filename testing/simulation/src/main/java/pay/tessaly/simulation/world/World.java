@@ -195,7 +195,7 @@ public final class World {
         return time;
     }
 
-    FeatureLevel build() {
+    public FeatureLevel build() {
         return build;
     }
 

@@ -35,7 +35,7 @@ class AmendmentsTest {
         String change = "{\"checkout\": \"c\", \"seller\": \"s\", \"amount\": 7, \"reason\": \"%s\"}".formatted(reason);
         List<JsonNode> events =
                 List.of(event("checkout.completed", checkout(toldVersion, toldRefunded)), event(type, change));
-        assertThat(Amendments.explain(JsonMapper.shared().readTree(checkout(version, refunded)), events))
+        assertThat(Amendments.explain(JsonMapper.shared().readTree(checkout(version, refunded)), events, false))
                 .isEqualTo(explains);
     }
 

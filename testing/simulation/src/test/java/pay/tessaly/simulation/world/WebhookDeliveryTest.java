@@ -21,6 +21,7 @@ class WebhookDeliveryTest {
     private final Timeline time = new Timeline(1, null);
     private final World world = new World(time, Shape.small(time).withNodes(3, 0));
     private final List<JsonNode> taken = new ArrayList<>();
+    private final List<String> refused = new ArrayList<>();
     private int requests;
     private int status = 204;
 
@@ -30,10 +31,12 @@ class WebhookDeliveryTest {
         world.gateway().setWeather(Weather.INSTANT);
         world.receiveWebhooks((request, respond) -> {
             requests++;
-            if (status == 204) {
-                taken.add(JsonMapper.shared().readTree(request.body()));
+            JsonNode event = JsonMapper.shared().readTree(request.body());
+            int answer = refused.contains(event.at("/data/id").asString()) ? 500 : status;
+            if (answer == 204) {
+                taken.add(event);
             }
-            respond.accept(new Response(status, Headers.NONE, new byte[0]));
+            respond.accept(new Response(answer, Headers.NONE, new byte[0]));
         });
         sendTo("hooks");
     }
@@ -93,6 +96,29 @@ class WebhookDeliveryTest {
         status = 204;
         time.passMs(35_000);
         assertThat(lagS()).isZero();
+    }
+
+    @Test
+    void theLagIsThatOfTheOldestEventThatIsLeft() {
+        refused.addAll(List.of("old", "new"));
+        sell("old");
+        time.passMs(100_000);
+        sell("new");
+        time.passMs(10_000);
+        assertThat(lagS()).isBetween(109.0, 113.0);
+
+        refused.remove("old");
+        time.passMs(60_000);
+        assertThat(lagS()).isBetween(69.0, 73.0);
+    }
+
+    @Test
+    void aBusyReceiverThatKeepsUpHasNoLag() {
+        for (int sale = 0; sale < 300; sale++) {
+            sell("c" + sale);
+            time.passMs(100);
+        }
+        assertThat(lagS()).isLessThan(2.0);
     }
 
     private void goAway() {
