@@ -248,6 +248,8 @@ unpushed commits on top of the one named.
 | 35 | d078c0f, likewise | 1507 | all, 2 at once on each of six 8-core machines | not noted | 1 false alarm in 110,752 payments: the check had itself ended a payout with `recover --fail`, and then looked for the gateway's decline. It now requires `declined` of just those |
 | 36 | cfaf135, upgraded from 0.2.2, 30 ms apart | 1616 | `overlaps`, `growing`, `five`, `overload`, `upgrade`, `dead-peer`, 2 at once | 38 to 100 | Failed: finding 14, three false alarms, and each scenario left out 7 to 41% of its shoppers. Nothing else broken in 91,561 payments |
 | 37 | dbb6af17, 30 ms apart | 1616 | `five`, `late-facts`, at once | up to 49 | Failed: 14 again. After the crash at 30 s, every shard saved again in 12.7 s, where the check allows 10; the cause wasn't found. Nothing else broken in 35,084 payments. `five` was stopped while judging, and its record was judged afterwards without spoiled copies |
+| 38 | 7e278433, upgraded from 0.2.2, 30 ms apart | 1616 | All but `partitions`, each on its own 8-core machine | 2 to 3 | Twelve passed, `five` among them, so 14 is cured. `overload` failed, having left out 11% of its shoppers, with nothing else broken. `restore` and `old-backup` failed on 53 and 63 holds, whose captures now get 503 for 65 s after a restore |
+| 39 | The same | 1616 | `restore`, `old-backup` | 3 | None broken, with such a capture held to the limits of a cancel. A reviewer found that looser than needed: any 503 of a capture excuses it |
 
 The check itself changed after these failures. After run 1 it got a limit on open clients, ten shards in place of the
 default, and nodes without the second compiler. After run 3 the relays got a thread, and a shopper who can't start within

@@ -9,4 +9,6 @@ each node's file system down instead. Builds that skip syncs show that its audit
 | `--sync-only 1`: one log write in a hundred is synced | 4 and 4 | Fails: acknowledged checkouts read as 404 |
 | `--sync-only 0`: none is | 1 and 1 | Fails: the nodes don't serve again after the cut of all three |
 
+One run of 7e278433, on six busy cores, had three cuts of one node and three of all. It kept every promise, with 72,176 checkouts accepted.
+
 At this rate RocksDB writes no table, so each start rebuilds the indexes.
