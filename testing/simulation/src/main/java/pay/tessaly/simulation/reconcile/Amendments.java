@@ -45,7 +45,8 @@ final class Amendments {
         start.forEach((figure, amount) -> growth.merge(figure, -amount, Long::sum));
         int versions = version(later) - version(earlier);
         List<Change> changes = changes(earlier.path("id"), events);
-        IntStream counts = mayBeOld ? IntStream.rangeClosed(1, changes.size()) : IntStream.of(versions);
+        IntStream counts =
+                mayBeOld ? IntStream.rangeClosed(Math.max(1, versions - 1), changes.size()) : IntStream.of(versions);
         return versions > 0
                 && addsUp(earlier)
                 && addsUp(later)
