@@ -14,6 +14,11 @@ record Owner(long clusterId, String node, FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_3);
     }
 
+    /** The last level that changed the write-ahead log's form. A reader knows no other. */
+    FeatureLevel logForm() {
+        return marksFiles() ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
+    }
+
     long logId() {
         return clusterId ^ HashRange.hash("log/" + node);
     }

@@ -85,7 +85,7 @@ final class Wal {
         }
         Run run = unwritten.getLast();
         if (offsetOf(end) == 0) {
-            form = owner.get().level();
+            form = owner.get().logForm();
             logId = owner.get().logId();
             run.bytes.raw(Format.LOG.header(form));
             add(run, new Encoder().number(lastRecordEnd), false);

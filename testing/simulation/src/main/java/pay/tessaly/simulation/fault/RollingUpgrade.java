@@ -39,9 +39,9 @@ public final class RollingUpgrade implements Scenario {
 
     private void upgrade(Machine machine) {
         Violation.unless(
-                shardLevels().stream().allMatch(FeatureLevel.V0_2::equals)
+                shardLevels().stream().allMatch(world.build()::atLeast)
                         && world.placement().stream()
-                                .allMatch(now -> now.level().required() == FeatureLevel.V0_2),
+                                .allMatch(now -> now.level().required() == world.build()),
                 "a feature level rose while %s ran the old build",
                 machine);
         old.remove(machine);
@@ -69,6 +69,8 @@ public final class RollingUpgrade implements Scenario {
 
     @Override
     public String unfinished() {
-        return old.isEmpty() && !shardLevels().contains(FeatureLevel.V0_2) ? "" : "a shard is still at the old level";
+        return old.isEmpty() && shardLevels().stream().allMatch(FeatureLevel.LATEST::equals)
+                ? ""
+                : "a shard is still at the old level";
     }
 }

@@ -40,7 +40,7 @@ public final class Subscribers implements Scenario {
     /** Adds its webhook and then starts the traffic. It lets time pass, so it is made before any fault is drawn. */
     public Subscribers(World world) {
         this.world = world;
-        foundedByOldRelease = world.build() != FeatureLevel.LATEST;
+        foundedByOldRelease = world.build() == FeatureLevel.V0_2;
         refusesOneIn = world.time().any(List.of(2, 10, Integer.MAX_VALUE));
         world.receiveWebhooks(this::receive);
         Reply added = world.client()

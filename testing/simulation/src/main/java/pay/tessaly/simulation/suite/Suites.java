@@ -94,6 +94,20 @@ public final class Suites {
                     10),
             new Listed(
                     new Suite(
+                            "upgrade-0.3",
+                            Shape::small,
+                            world -> standard(world, new RollingUpgrade(world)),
+                            FeatureLevel.V0_3),
+                    40),
+            new Listed(
+                    new Suite(
+                            "upgrade-books-0.3",
+                            Suites::reconcileShape,
+                            world -> reconcile(world, new RollingUpgrade(world)),
+                            FeatureLevel.V0_3),
+                    10),
+            new Listed(
+                    new Suite(
                             "closed-periods",
                             Shape::small,
                             world -> standard(world, new ClosedPeriods(world, List.of("s1", "s2")))),
