@@ -170,7 +170,7 @@ final class FeedReader {
                 0,
                 1,
                 rows -> parse(failed, () -> {
-                    String first = rows.hasNext() ? rows.next().movement().id() : "";
+                    String first = rows.hasNext() ? rows.next().mark() : "";
                     if (!first.equals(feed)) {
                         forgetPages();
                     }

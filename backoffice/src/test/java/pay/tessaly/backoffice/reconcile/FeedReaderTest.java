@@ -20,6 +20,7 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Movement;
@@ -44,13 +45,17 @@ class FeedReaderTest {
     }
 
     private FeedReader readerOf(Settlements pages) {
+        return readerOf(row(1).next(), pages);
+    }
+
+    private FeedReader readerOf(Settlements.Row first, Settlements pages) {
         View view = new View();
         view.adopt(new Placement(
                 1, 1, true, List.of(), List.of(new Shard(0, ShardKinds.CHECKOUT, 0, List.of(), 0, null)), Map.of()));
         MessageBatcher messageBatcher = new MessageBatcher(loop, view, (_, _) -> {});
         Settlements feed = (afterSeq, limit, then, failed) -> {
             if (afterSeq == 0 && limit == 1) {
-                then.accept(row(1));
+                then.accept(List.of(first).iterator());
             } else {
                 pages.read(afterSeq, limit, then, failed);
             }
@@ -100,6 +105,17 @@ class FeedReaderTest {
         assertThat(loop.nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
                 .as("ms behind")
                 .isLessThan(3000);
+    }
+
+    @Test
+    void aFeedWhoseFirstRowHasNoIdIsRead() {
+        var first = new Settlements.Row(1, FeedRows.movement("", "bank_transfer", "USD", "500", ""), "");
+
+        FeedSlice slice =
+                readerOf(first, (_, _, _, failed) -> unanswered.add(failed)).slice(0, 0);
+
+        assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
+        assertThat(unanswered).hasSize(1);
     }
 
     @Test

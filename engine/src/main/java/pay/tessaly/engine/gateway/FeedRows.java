@@ -17,19 +17,29 @@ public final class FeedRows {
     public static Movement movement(String id, String typeName, String currency, String amountText, String parent) {
         Movement.Type type = Movement.Type.named(typeName);
         long amount = wholeNumber(amountText);
-        boolean isMoney = isCurrency(currency) && amount >= -Split.MAX_AMOUNT && amount <= Split.MAX_AMOUNT;
         boolean needsParent = type != null && type.isLateFact() && !type.isStandalone();
-        String code = currency.toUpperCase(Locale.ROOT);
         if (type != null
-                && isMoney
+                && isMoney(currency, amount, type.isStandalone() ? Movement.MAX_AMOUNT : Split.MAX_AMOUNT)
                 && isId(id)
                 && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
                 && (!needsParent || isId(parent))) {
-            return new Movement(id, type, code, amount, needsParent ? parent : "");
+            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, needsParent ? parent : "");
         }
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
                 .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));
-        return new Movement(shown(id), Movement.Type.UNKNOWN, isMoney ? code : "", isMoney ? amount : 0, "", detail);
+        return unknown(id, currency, amountText, detail);
+    }
+
+    /** It has the currency and the amount if both can be read. */
+    static Movement unknown(String id, String currency, String amountText, String detail) {
+        long amount = wholeNumber(amountText);
+        return isMoney(currency, amount, Movement.MAX_AMOUNT)
+                ? new Movement(shown(id), Movement.Type.UNKNOWN, currency.toUpperCase(Locale.ROOT), amount, "", detail)
+                : new Movement(shown(id), Movement.Type.UNKNOWN, "", 0, "", detail);
+    }
+
+    private static boolean isMoney(String currency, long amount, long max) {
+        return isCurrency(currency) && amount >= -max && amount <= max;
     }
 
     static long wholeNumber(String text) {
@@ -53,6 +63,14 @@ public final class FeedRows {
     }
 
     private static String shown(String text) {
-        return text.substring(0, Math.min(text.length(), MAX_SHOWN_CHARS));
+        return cut(text, MAX_SHOWN_CHARS);
+    }
+
+    /** Never inside a character: half of one would be read back from storage as another. */
+    static String cut(String text, int maxChars) {
+        if (text.length() <= maxChars) {
+            return text;
+        }
+        return text.substring(0, Character.isHighSurrogate(text.charAt(maxChars - 1)) ? maxChars - 1 : maxChars);
     }
 }

@@ -16,6 +16,11 @@ public interface Settlements {
             out.text(reference);
         }
 
+        /** What names a feed that starts with this row. It is never empty, which stands for a feed with no row. */
+        public String mark() {
+            return movement.id().isEmpty() ? movement.detail() : movement.id();
+        }
+
         public static Row read(Decoder in) {
             return new Row(in.number(), Movement.read(in), in.text());
         }

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.http.Headers;
@@ -75,6 +77,16 @@ class FeedReadingTest {
             op,capture,r,,dollars,5           | UNKNOWN             | 0
             op,chargeback,r,,USD,5            | UNKNOWN             | 0
             ,capture,r,,USD,5                 | UNKNOWN             | 0
+            op,fee,cards, January,,USD,5      | UNKNOWN             | 0
+            op,fee,,,USD,1,000                | UNKNOWN             | 0
+            op,fee,,USD,5                     | UNKNOWN             | 0
+            op                                | UNKNOWN             | 0
+            op,fee,"cards,,USD,5              | UNKNOWN             | 0
+            op,fee,"big" cards,,USD,5         | FEE                 | -5
+            op,fee,5" cards,,USD,5            | FEE                 | -5
+            op,bank_transfer,,,IDR,-2000000000000 | BANK_TRANSFER   | -2000000000000
+            op,fee,,,IDR,2000000000000        | FEE                 | -2000000000000
+            op,capture,r,,IDR,2000000000000   | UNKNOWN             | 0
             """)
     void noRowAndNoByteOrderMarkHidesTheNextRow(String row, Movement.Type type, long net) {
         List<Movement> read = new ArrayList<>();
@@ -83,6 +95,53 @@ class FeedReadingTest {
 
         assertThat(read).extracting(Movement::type).containsExactly(type, Movement.Type.CAPTURE);
         assertThat(read).extracting(Movement::net).containsExactly(net, 7L);
+    }
+
+    private static List<Settlements.Row> rowsOf(String page, int limit) {
+        List<Settlements.Row> read = new ArrayList<>();
+        new HttpSettlements(answering(HEADER + page), "key")
+                .read(0, limit, rows -> rows.forEachRemaining(read::add), _ -> {});
+        return read;
+    }
+
+    @Test
+    void twoStrayQuotesHideNoRowBetweenThem() {
+        assertThat(rowsOf("""
+                        1,a,fee,"cards,,USD,5,t
+                        2,b,capture,r,,USD,7,t
+                        3,c,fee,cards",,USD,5,t
+                        4,d,fee,"two
+                        lines",,USD,9,t
+                        """, 10))
+                .extracting(row -> row.movement().id() + ' ' + row.movement().net())
+                .containsExactly("a 0", "b 7", "c -5", "d -9");
+    }
+
+    @Test
+    void aShortRowThatFillsItsPageIsNotTakenForACut() {
+        assertThat(rowsOf("1,op,fee,,USD,5,t", 1)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            op,reserve,,,IDR,2000000000000 | IDR | 2000000000000
+            op,fee,cards, January,,USD,5   | USD | 5
+            op,fee,,,USD,1,000             | ''  | 0
+            """)
+    void aRowThatIsNotUnderstoodKeepsWhatMoneyCanBeRead(String row, String currency, long amount) {
+        assertThat(rowsOf("1," + row + ",t\n", 10).getFirst().movement())
+                .returns(currency, Movement::currency)
+                .returns(amount, Movement::amount);
+    }
+
+    @Test
+    void aLongIdIsStoredAsItWasRead() {
+        Settlements.Row row =
+                rowsOf("1," + "x".repeat(63) + "😀,fee,,,USD,5,t\n", 10).getFirst();
+        Encoder stored = new Encoder();
+        row.write(stored);
+
+        assertThat(Settlements.Row.read(new Decoder(stored.toBytes()))).isEqualTo(row);
     }
 
     @ParameterizedTest

@@ -17,6 +17,9 @@ import pay.tessaly.base.FeatureLevel;
  */
 public record Movement(String id, Type type, String currency, long amount, String parent, String detail)
         implements Encodable {
+    /** For a row that is no single payment, such as a transfer of many days' sales. Two of them still fit in a long. */
+    public static final long MAX_AMOUNT = 999_999_999_999_999_999L;
+
     public enum Type {
         CAPTURE,
         REFUND,
