@@ -107,6 +107,9 @@ schemas:
       resolution: {type: string, enum: [write_off, seller], description: Who bears or keeps the amount.}
       note: {$ref: Reason}
       direction: {type: string, enum: [in, out, none], description: "For an unknown row, and only then: what it did to the money at the gateway."}
+      currency: {$ref: Currency}
+      amount: {type: integer, minimum: 1, description: "With `currency`, for an unknown row that went in or out: what moved. It is required if the break has no `gateway` amount, and replaces that otherwise."}
+      version: {type: integer, minimum: 1, description: "The break's, as you saw it. If the break has changed since, the answer is 409 `break_changed`."}
   LateFact:
     type: object
     required: [id, type, gateway_operation, currency, amount, booked_at]

@@ -44,11 +44,30 @@ public final class BreaksCommand extends RemoteCommand {
                             description =
                                     "For an unknown row: whether its money came in to the gateway, went out, or none moved.")
                     @Nullable
-                    String direction)
+                    String direction,
+            @Option(names = "--currency", paramLabel = "CODE", description = "With --amount.") @Nullable
+                    String currency,
+            @Option(
+                            names = "--amount",
+                            paramLabel = "N",
+                            description =
+                                    "For an unknown row whose own amount can't be read, or is wrong: what moved, in minor units.")
+                    @Nullable
+                    Long amount)
             throws InterruptedException {
         output.object(remote().call(
                         "POST",
                         path("/v1/reconciliation/breaks/{}/resolve", id),
-                        fields("resolution", resolution, "note", note, "direction", direction)));
+                        fields(
+                                "resolution",
+                                resolution,
+                                "note",
+                                note,
+                                "direction",
+                                direction,
+                                "currency",
+                                currency,
+                                "amount",
+                                amount)));
     }
 }

@@ -120,8 +120,11 @@ public final class Breaks implements Encodable {
         if (row.cause() != Difference.Cause.UNKNOWN_ROW || !canResolve(found, asked.how())) {
             return Reply.of(found);
         }
-        Difference known = new Difference(
-                row.cause(), row.either().as(asked.type()), null, row.reference(), row.checkout(), row.seller());
+        Movement read = row.either();
+        Movement told = asked.currency().isEmpty()
+                ? read.as(asked.type())
+                : new Movement(read.id(), asked.type(), asked.currency(), asked.amount(), "", read.detail());
+        Difference known = new Difference(row.cause(), told, null, row.reference(), row.checkout(), row.seller());
         Break resolved = save(found.resolved(known, asked.how(), asked.note(), asked.keyName(), nowMs));
         moveToSuspense(resolved, 1, cleared, nowMs);
         moveFromSuspense(resolved, 1, nowMs);
@@ -150,7 +153,8 @@ public final class Breaks implements Encodable {
         if (found == null) {
             return Verdict.NOT_FOUND;
         }
-        if (canResolve(found, asked.how()) && found.difference().cause() != Difference.Cause.UNKNOWN_ROW) {
+        boolean isAsSeen = asked.version() == 0 || asked.version() == found.version();
+        if (isAsSeen && canResolve(found, asked.how()) && found.difference().cause() != Difference.Cause.UNKNOWN_ROW) {
             found = save(found.resolved(found.difference(), asked.how(), asked.note(), asked.keyName(), nowMs));
             moveFromSuspense(found, 1, nowMs);
         }

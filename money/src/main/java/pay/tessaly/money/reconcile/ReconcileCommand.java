@@ -19,18 +19,32 @@ public sealed interface ReconcileCommand extends Encodable {
     /** A late fact about one of the shard's operations, from a callback or from the feed. */
     record TakeBack(Movement fact, OperationRef parent) implements ReconcileCommand {}
 
-    /** @param keyName empty until every node runs V0_3 */
-    record Resolve(int number, String keyName, Break.Resolution how, String note) implements ReconcileCommand {
+    /**
+     * @param keyName empty until every node runs V0_3
+     * @param version the break's, as its caller saw it, or 0 for any. It is 0 until every node runs V0_4
+     */
+    record Resolve(int number, String keyName, Break.Resolution how, String note, int version)
+            implements ReconcileCommand {
         public Resolve(int number, Break.Resolution how, String note) {
-            this(number, "", how, note);
+            this(number, "", how, note, 0);
         }
     }
 
     /** A gateway's fee or a bank transfer, from the feed. */
     record BookRow(Movement row) implements ReconcileCommand {}
 
-    /** @param type one of the three unknown ones, which says where the row's money went */
-    record ResolveUnknown(int number, String keyName, Break.Resolution how, String note, Movement.Type type)
+    /**
+     * @param type one of the three unknown ones, which says where the row's money went
+     * @param currency with the amount, it replaces the row's. It is empty for the row's own, and until every node runs V0_4
+     */
+    record ResolveUnknown(
+            int number,
+            String keyName,
+            Break.Resolution how,
+            String note,
+            Movement.Type type,
+            String currency,
+            long amount)
             implements ReconcileCommand {}
 
     /** It replaces the gateway's last one. */
@@ -47,16 +61,26 @@ public sealed interface ReconcileCommand extends Encodable {
                 fact.write(out.number(1));
                 parent.write(out);
             }
-            case Resolve(int number, String keyName, Break.Resolution how, String note) ->
-                Break.writeKeyName(keyName, out.number(2).number(number))
+            case Resolve(int number, String keyName, Break.Resolution how, String note, int version) -> {
+                Break.writeKeyName(keyName, out.number(version == 0 ? 2 : 6).number(number))
                         .choice(how)
                         .text(note);
+                if (version != 0) {
+                    out.number(version);
+                }
+            }
             case BookRow(Movement row) -> row.write(out.number(3));
-            case ResolveUnknown(int number, String keyName, Break.Resolution how, String note, Movement.Type type) ->
-                Break.writeKeyName(keyName, out.number(4).number(number))
-                        .choice(how)
-                        .text(note)
-                        .choice(type);
+            case ResolveUnknown asked -> {
+                Break.writeKeyName(
+                                asked.keyName,
+                                out.number(asked.currency.isEmpty() ? 4 : 7).number(asked.number))
+                        .choice(asked.how)
+                        .text(asked.note)
+                        .choice(asked.type);
+                if (!asked.currency.isEmpty()) {
+                    out.text(asked.currency).number(asked.amount);
+                }
+            }
             case SavePosition(int gateway, Position position) ->
                 position.write(out.number(5).number(gateway));
         }
@@ -67,15 +91,23 @@ public sealed interface ReconcileCommand extends Encodable {
         return switch (tag) {
             case 0 -> new Advance(in.number(), Sums.read(in), in.list(Difference::read), in.bytes());
             case 1 -> new TakeBack(Movement.read(in), OperationRef.read(in));
-            case 2 -> new Resolve(in.count(), Break.readKeyName(in), in.choice(Break.Resolution.ALL), in.text());
+            case 2, 6 ->
+                new Resolve(
+                        in.count(),
+                        Break.readKeyName(in),
+                        in.choice(Break.Resolution.ALL),
+                        in.text(),
+                        tag == 2 ? 0 : in.count());
             case 3 -> new BookRow(Movement.read(in));
-            case 4 ->
+            case 4, 7 ->
                 new ResolveUnknown(
                         in.count(),
                         Break.readKeyName(in),
                         in.choice(Break.Resolution.ALL),
                         in.text(),
-                        in.choice(Movement.Type.ALL));
+                        in.choice(Movement.Type.ALL),
+                        tag == 4 ? "" : in.text(),
+                        tag == 4 ? 0 : in.number());
             case 5 -> new SavePosition(in.count(), Position.read(in));
             default -> throw MalformedException.unknown("reconciliation command", tag);
         };

@@ -1,0 +1,126 @@
+package pay.tessaly.api.reconcile;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.backoffice.reconcile.ReconcileExtension;
+import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+
+/** One request to resolve a break. */
+final class BreakResolution {
+    private static final String DIRECTION_RULE =
+            "must say what the row did to the money at the gateway: in, out or none";
+    private static final int MAX_NOTE_CHARS = 500;
+    private static final int MAX_POSTING_POLLS = 40;
+
+    private final Exchange exchange;
+    private final Numbered id;
+    private final Fields body;
+    private final Break.Resolution how;
+    private final String note;
+    private final int version;
+    private final Movement.@Nullable Type direction;
+    private final String currency;
+    private final long amount;
+
+    BreakResolution(Exchange exchange, Numbered id) {
+        this.exchange = exchange;
+        this.id = id;
+        body = exchange.body(Set.of("resolution", "note", "version", "direction", "currency", "amount"));
+        how = switch (body.text("resolution")) {
+            case "write_off" -> Break.Resolution.WRITE_OFF;
+            case "seller" -> Break.Resolution.SELLER;
+            default -> throw body.invalid("resolution", "must be write_off or seller");
+        };
+        note = body.text("note");
+        if (note.isBlank() || note.length() > MAX_NOTE_CHARS) {
+            throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
+        }
+        version = (int) body.whole("version", 1, Integer.MAX_VALUE, 0);
+        direction = body.has("direction") ? direction(exchange, body) : null;
+        boolean givesMoney = body.has("currency") || body.has("amount");
+        if (givesMoney && !moves(direction)) {
+            throw body.invalid("amount", "and currency are only for the direction in or out");
+        }
+        currency = givesMoney ? body.currency("currency") : "";
+        amount = givesMoney ? body.whole("amount", 1, Movement.MAX_AMOUNT) : 0;
+        if (givesMoney || version != 0) {
+            exchange.requireLevel(FeatureLevel.V0_4);
+        }
+    }
+
+    private static Movement.Type direction(Exchange exchange, Fields body) {
+        exchange.requireLevel(FeatureLevel.V0_3);
+        return switch (body.text("direction")) {
+            case "in" -> Movement.Type.UNKNOWN_IN;
+            case "out" -> Movement.Type.UNKNOWN_OUT;
+            case "none" -> Movement.Type.UNKNOWN;
+            default -> throw body.invalid("direction", DIRECTION_RULE);
+        };
+    }
+
+    private static boolean moves(Movement.@Nullable Type direction) {
+        return direction == Movement.Type.UNKNOWN_IN || direction == Movement.Type.UNKNOWN_OUT;
+    }
+
+    void run() {
+        if (!moves(direction) || !currency.isEmpty()) {
+            save();
+            return;
+        }
+        // An unknown row's break never changes while it is open, so what is read here still holds at the commit.
+        exchange.read(id.shard(), new ReconcileQuery.FindBreak(id.number()), answer -> {
+            answer.flag();
+            Break found = Break.read(answer);
+            if (found.isOpen() && found.difference().either().currency().isEmpty()) {
+                throw body.invalid("amount", "and currency must be given, since this row's can't be read");
+            }
+            save();
+        });
+    }
+
+    private void save() {
+        String keyName = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3) ? exchange.keyName() : "";
+        ReconcileCommand command = direction == null
+                ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
+                : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);
+        exchange.write(id.shard(), ReconcileExtension.addressed(command), answer -> {
+            requireResolvedAsAsked(Break.read(answer));
+            BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
+        });
+    }
+
+    private void requireResolvedAsAsked(Break now) {
+        boolean isUnknown = now.difference().cause() == Difference.Cause.UNKNOWN_ROW;
+        if (isUnknown != (direction != null)) {
+            throw body.invalid(
+                    "direction", isUnknown ? DIRECTION_RULE : "is only for a break whose cause is unknown_row");
+        }
+        if (now.isOpen() && version != 0 && now.version() != version) {
+            throw new Problem(409, "break_changed", "the break has changed since that version; look at it again");
+        }
+        if (now.isOpen()) {
+            throw body.invalid("resolution", "must be write_off, since this break names no seller");
+        }
+        Movement row = now.difference().either();
+        boolean isOtherMoney =
+                !currency.isEmpty() && (!row.currency().equals(currency) || Math.abs(row.amount()) != amount);
+        boolean isOtherVersion = version != 0 && now.version() != version + 1;
+        if (now.resolution() != how || (isUnknown && row.type() != direction) || isOtherMoney || isOtherVersion) {
+            throw new Problem(
+                    409,
+                    "already_resolved",
+                    "the break was resolved as " + Json.name(now.resolution())
+                            + (isUnknown ? ", with the direction " + BreakRoutes.directionOf(now) : "")
+                            + (isOtherMoney || isOtherVersion ? ", for another amount" : ""));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package pay.tessaly.simulation.reconcile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+class BreakResolutionTest {
+    private static final String HEADER = "seq,id,type,reference,parent,currency,amount\n";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
+
+    @BeforeEach
+    void found() {
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+    }
+
+    @Test
+    void aTransferAboveTheLimitOfAPaymentIsBooked() {
+        serveOnly("1,op,bank_transfer,,,IDR,-2000000000000\n");
+
+        assertThat(clearing("IDR")).isEqualTo(2_000_000_000_000L);
+    }
+
+    @Test
+    void aRowWhoseAmountCannotBeReadIsResolvedOnlyWithOne() {
+        serveOnly("1,op,bank_transfer,,,USD,-12.50\n");
+        String out = "'resolution': 'write_off', 'direction': 'out'";
+        JsonNode open = openBreak();
+
+        assertThat(resolve(open, out).text("detail")).startsWith("amount and currency must be given");
+        assertThat(resolve(open, out + ", 'currency': 'USD', 'amount': 1250").status())
+                .isEqualTo(200);
+        assertThat(resolve(open, out + ", 'currency': 'USD', 'amount': 1250").status())
+                .isEqualTo(200);
+        assertThat(resolve(open, out + ", 'currency': 'USD', 'amount': 125").text("code"))
+                .isEqualTo("already_resolved");
+        assertThat(clearing("USD")).isEqualTo(1250);
+    }
+
+    @Test
+    void aBreakThatHasChangedSinceItWasSeenStaysOpen() {
+        call(
+                "PUT",
+                "/v1/checkouts/c?wait=9",
+                "{'shopper': 'u', 'currency': 'USD', 'payment_method': 'tok', 'legs': [{'seller': 's', 'amount': 100}]}");
+        String capture = world.gateway().operations().getLast().id();
+        call("PUT", "/v1/checkouts/c/refunds/r?wait=9", "{'seller': 's', 'amount': 60}");
+        world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture + "\"}");
+        String chargeback = world.gateway().operations().getLast().id();
+        time.passMs(10_000);
+        JsonNode seen = openBreak();
+        world.gateway()
+                .control(
+                        "POST", "/sim/chargeback-reversals", "{\"operation\": \"" + chargeback + "\", \"amount\": 20}");
+        time.passMs(10_000);
+
+        String toSeller = "'resolution': 'seller', 'version': ";
+        assertThat(resolve(seen, toSeller + seen.get("version")).text("code")).isEqualTo("break_changed");
+        JsonNode now = openBreak();
+        assertThat(now.at("/surplus/0/amount").asLong()).isEqualTo(-40);
+        assertThat(resolve(now, toSeller + now.get("version")).status()).isEqualTo(200);
+        assertThat(resolve(now, toSeller + now.get("version")).status()).isEqualTo(200);
+        assertThat(resolve(seen, toSeller + seen.get("version")).text("code")).isEqualTo("already_resolved");
+    }
+
+    private void serveOnly(String row) {
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements")
+                        ? new Response(
+                                200,
+                                Headers.NONE,
+                                (request.target().contains("after=0&") ? HEADER + row : HEADER).getBytes(UTF_8))
+                        : null);
+        time.passMs(15_000);
+    }
+
+    private JsonNode openBreak() {
+        JsonNode open = world.client().get("/v1/reconciliation/breaks").get("breaks");
+        assertThat(open).hasSize(1);
+        return open.get(0);
+    }
+
+    private long clearing(String currency) {
+        return world.client()
+                .get("/v1/accounts/gateway:clearing?currency=" + currency)
+                .get("balance")
+                .asLong();
+    }
+
+    private Reply resolve(JsonNode open, String fields) {
+        return call(
+                "POST",
+                "/v1/reconciliation/breaks/" + open.get("id").asString() + "/resolve",
+                "{'note': 'n', " + fields + '}');
+    }
+
+    private Reply call(String method, String target, String json) {
+        return world.client().await(method, target, json.replace('\'', '"'));
+    }
+}
