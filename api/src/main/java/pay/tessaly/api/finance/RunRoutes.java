@@ -53,7 +53,12 @@ public final class RunRoutes {
     private static void write(Exchange exchange, FinanceCommand command) {
         Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
             Run run = Run.read(answer);
-            exchange.json(run.isFinal() ? 200 : 202, json -> show(run, json));
+            Runnable respond = () -> exchange.json(run.isFinal() ? 200 : 202, json -> show(run, json));
+            if (command instanceof FinanceCommand.CancelRun && !run.isFinal() && NoticeWait.isPossible(exchange)) {
+                NoticeWait.await(exchange, respond);
+            } else {
+                respond.run();
+            }
         });
     }
 

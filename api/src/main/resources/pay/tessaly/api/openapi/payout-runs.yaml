@@ -12,6 +12,7 @@ calls:
   POST /v1/payout-runs/{id}/cancel:
     operationId: cancelPayoutRun
     summary: Start no more of a run's payouts
+    description: It is answered once every ledger shard has stopped the run.
     answers: {200: PayoutRun, 202: PayoutRun}
   GET /v1/payout-runs/{id}/unpaid:
     operationId: listUnpaidSellers

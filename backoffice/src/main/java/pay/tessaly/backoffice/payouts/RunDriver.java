@@ -2,10 +2,7 @@ package pay.tessaly.backoffice.payouts;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -44,7 +41,7 @@ public final class RunDriver {
     private final Leader leader;
     private final Finance finance;
     private final IntUnaryOperator takeSpare;
-    private long deliveredUpTo;
+    private final NoticeCourier courier;
     private int runsPolled;
     private long pollDueMs = Long.MIN_VALUE;
     private boolean stepping;
@@ -57,23 +54,24 @@ public final class RunDriver {
         this.leader = leader;
         this.finance = finance;
         this.takeSpare = takeSpare;
+        courier = new NoticeCourier(reactor, finance.notices(), this::propose);
     }
 
     public void tick() {
         if (!stepping) {
             step();
         }
-        if (asking || !leader.holdsLease()) {
+        if (!leader.holdsLease()) {
+            return;
+        }
+        courier.deliver();
+        if (asking) {
             return;
         }
         if (finance.schedules().anyDue(reactor.loop().wallMs())) {
             propose(new FinanceCommand.StartDueRuns());
         }
-        FinanceCommand notice = finance.notices().next();
-        long number = finance.notices().nextNumber();
-        if (notice != null && number > deliveredUpTo) {
-            deliver(notice, number);
-        } else if (!finance.runs().open().isEmpty() && reactor.loop().nowMs() >= pollDueMs) {
+        if (!finance.runs().open().isEmpty() && reactor.loop().nowMs() >= pollDueMs) {
             pollDueMs = reactor.loop().nowMs() + POLL_MS_PER_SHARD * shards().size();
             List<Run> open = List.copyOf(finance.runs().open());
             finishIfOver(open.get(Math.floorMod(runsPolled++, open.size())));
@@ -102,36 +100,23 @@ public final class RunDriver {
         }
     }
 
-    private void deliver(FinanceCommand notice, long number) {
-        askAll((shard, reply) -> reactor.router().write(shard.id(), new LedgerCommand.OfFinance(notice), reply), _ -> {
-            deliveredUpTo = number;
-            propose(new FinanceCommand.Delivered(number));
-        });
-    }
-
+    /** Unless every ledger shard answers, a later tick asks again. */
     private void finishIfOver(Run run) {
-        Query query = new Query.OfFinance(Subject.SWEEP.of(run.id()));
-        askAll((shard, reply) -> reactor.router().read(shard.id(), query, 0, reply), answers -> {
-            Progress sum = Progress.sum(answers.stream().map(Progress::read).toList());
-            if (sum.isOver()) {
-                propose(new FinanceCommand.FinishRun(run.id(), sum));
-            }
-        });
-    }
-
-    /** Goes on only if every ledger shard answers. If not, a later tick asks again. */
-    private void askAll(BiConsumer<Shard, Consumer<Answer>> call, Consumer<List<Decoder>> then) {
         asking = true;
+        Query query = new Query.OfFinance(Subject.SWEEP.of(run.id()));
         List<Shard> shards = shards();
-        List<Decoder> bodies = new ArrayList<>();
+        List<Progress> parts = new ArrayList<>();
         int[] unanswered = {shards.size()};
-        shards.forEach(shard -> call.accept(shard, answer -> {
+        shards.forEach(shard -> reactor.router().read(shard.id(), query, 0, answer -> {
             if (answer instanceof Answer.Ok ok) {
-                bodies.add(Reply.valueOf(ok.body()));
+                parts.add(Progress.read(Reply.valueOf(ok.body())));
             }
             asking = --unanswered[0] > 0;
-            if (bodies.size() == shards.size() && !ended) {
-                then.accept(bodies);
+            if (parts.size() == shards.size() && !ended) {
+                Progress sum = Progress.sum(parts);
+                if (sum.isOver()) {
+                    propose(new FinanceCommand.FinishRun(run.id(), sum));
+                }
             }
         }));
     }

@@ -60,6 +60,10 @@ public final class Finance implements Encodable {
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
             case FinanceCommand.Delivered(long number) -> notices.delivered(number);
+            case FinanceCommand.Notify(List<FinanceCommand> several) -> {
+                several.forEach(each -> apply(each, nowMs, effects));
+                yield Verdict.OK;
+            }
         };
     }
 
@@ -80,6 +84,7 @@ public final class Finance implements Encodable {
                     out.flag(holds.stopAll());
                 });
             case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
+            case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };

@@ -1,6 +1,7 @@
 package pay.tessaly.money.finance;
 
 import java.math.BigInteger;
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -43,6 +44,9 @@ public sealed interface FinanceCommand extends Encodable {
     /** Every ledger shard has this one of the {@link Notices}. */
     record Delivered(long number) implements FinanceCommand {}
 
+    /** Several {@link Notices} in one commit, so that a run takes no step between its start and its cancel. Since V0_4. */
+    record Notify(List<FinanceCommand> notices) implements FinanceCommand {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -73,10 +77,15 @@ public sealed interface FinanceCommand extends Encodable {
             case StopSchedule(String id) -> out.number(12).text(id);
             case StartDueRuns() -> out.number(13);
             case Delivered(long number) -> out.number(14).number(number);
+            case Notify(List<FinanceCommand> notices) -> out.number(15).list(notices, FinanceCommand::write);
         }
     }
 
     static FinanceCommand read(Decoder in) {
+        return in.skipIf(15) ? new Notify(in.list(FinanceCommand::readSingle)) : readSingle(in);
+    }
+
+    private static FinanceCommand readSingle(Decoder in) {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Adjust(Entry.read(in));

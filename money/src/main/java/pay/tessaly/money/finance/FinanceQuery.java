@@ -20,7 +20,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         SCHEDULE,
         SCHEDULES,
         /** A page of this shard's {@link Unpaid} sellers of a run. Since V0_3. */
-        UNPAID;
+        UNPAID,
+        /** How many {@link Notices} every shard has, and how many there are. Since V0_4. */
+        NOTICES;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -1,7 +1,7 @@
 package pay.tessaly.money.finance;
 
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -29,17 +29,22 @@ public final class Notices implements Encodable {
         return waiting.size() >= MAX_WAITING;
     }
 
-    public @Nullable FinanceCommand next() {
-        return waiting.peek();
+    /** Notices count from 1. Every shard has those up to this number. */
+    public long delivered() {
+        return delivered;
     }
 
-    /** The number of {@link #next}. */
-    public long nextNumber() {
-        return delivered + 1;
+    public long last() {
+        return delivered + waiting.size();
+    }
+
+    /** @param number at least {@link #delivered()} */
+    public List<FinanceCommand> after(long number) {
+        return waiting.stream().skip(number - delivered).toList();
     }
 
     Reply delivered(long number) {
-        if (number == nextNumber()) {
+        if (number == delivered + 1) {
             waiting.remove();
             delivered++;
         }

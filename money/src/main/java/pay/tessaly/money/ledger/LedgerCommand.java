@@ -131,6 +131,11 @@ public sealed interface LedgerCommand extends Command {
 
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
+        public FeatureLevel since() {
+            return command instanceof FinanceCommand.Notify ? FeatureLevel.V0_4 : FeatureLevel.V0_2;
+        }
+
+        @Override
         public void write(Encoder out) {
             command.write(out.number(OF_FINANCE));
         }
