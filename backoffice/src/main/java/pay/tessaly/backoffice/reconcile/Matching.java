@@ -109,6 +109,10 @@ final class Matching {
         return cursors;
     }
 
+    void forEachWaitingRow(Consumer<Settlements.Row> action) {
+        rows.forEach(action);
+    }
+
     boolean wantsRows() {
         return rows.size() < MAX_WAITING_ROWS
                 || recordAtByFingerprint.size() >= MAX_WAITING_RECORDS

@@ -77,6 +77,21 @@ final class WaitingRows {
         return left == rows.length ? rows : Arrays.copyOfRange(rows, rows.length - left, rows.length);
     }
 
+    static void unpack(byte[] rows, Consumer<Settlements.Row> action) {
+        for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
+            in.number();
+            in.number();
+            in.flag();
+            action.accept(Settlements.Row.read(in.nested()));
+        }
+    }
+
+    /** It may also show rows that have just been matched, and a row twice. */
+    void forEach(Consumer<Settlements.Row> action) {
+        toJudge.forEach(straggler -> action.accept(straggler.row));
+        batches.forEach(batch -> unpack(batch.rows, action));
+    }
+
     private static long place(int gateway, long seq) {
         return (long) gateway << SEQ_BITS | seq;
     }
