@@ -6,7 +6,15 @@ plant key-without-lease decisions api/Exchange 'reactor.view().settings().isVali
 plant revoked-too-soon decisions api/Exchange SettingsLease.EXPIRED_EVERYWHERE_MS 0
 plant no-gossip-walk decisions directory/Membership 'ping(peers.walk(++stepsWalked));' ''
 plant keys-need-directory decisions directory/LeaseRenewal 'if (askedMs.isEmpty() ||' 'if (true ||'
-plant own-clock-believed node-health health/ClusterClock 'offsetMs = agreed;' 'offsetMs = own;'
+plant own-clock-believed node-health health/ClusterClock 'agree(own, agreed) ? own : agreed' own
+plant silent-clocks-ignored wrong-clocks health/ClusterClock 'median(clocks)) <= members' 'median(clocks)) <= clocks.size()'
+plant short-jump-followed wrong-clocks health/ClusterClock 'stepSinceMs >= LASTING_MS' 'stepSinceMs >= 0'
+plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= MAX_UNDECIDED_MS' 'waitedMs >= 1500'
+plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
+plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false
+plant old-samples-ignored divided-decisions directory/SettingsReach 'laggards.retainAll(names);' 'laggards.clear();'
+plant removed-node-rejoins removed-nodes directory/Supervisor '!heartbeat.mayJoin()' false
+plant cut-off-start-rejoins removed-nodes directory/Tenure 'nowMs - firstAskedMs > MAX_UNHEARD_MS' false
 plant impaired-node-leads node-health directory/Roster 'last.heartbeat.health().impaired()' false
 plant shared-trouble-impairs node-health health/OutlierDetector 'nowMs - agreedMs >= CONFIRM_MS' true
 plant directory-not-sought new-addresses directory/DirectoryLocator 'found.isEmpty()' true

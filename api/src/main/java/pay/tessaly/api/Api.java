@@ -35,7 +35,8 @@ public final class Api {
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(reactor.view(), adminKey);
         return (request, respond) -> {
-            Exchange exchange = new Exchange(reactor, asProbe(request), respond, log, admission, survey);
+            Exchange exchange =
+                    new Exchange(reactor, asProbe(request), respond, log, admission, survey, node.settingsReach());
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
         };
     }
@@ -51,7 +52,7 @@ public final class Api {
     private void handle(Exchange exchange, Route route, Keyring keys) {
         Route.Access access = route.access();
         if (access != Route.Access.OPEN && access != Route.Access.GATEWAY) {
-            Scope scope = authenticate(exchange, keys).scope();
+            Scope scope = authenticate(exchange, keys, access).scope();
             if (!scope.allows(route)) {
                 throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
             }
@@ -79,16 +80,18 @@ public final class Api {
             }
         }
         if (exchange.request().target().startsWith("/v1/")) {
-            authenticate(exchange, keys);
+            authenticate(exchange, keys, Route.Access.ADMIN);
         }
         throw allowed.isEmpty()
                 ? Problem.notFound("there is no such call")
                 : Problem.methodNotAllowed(String.join(", ", allowed));
     }
 
-    private static ApiKey authenticate(Exchange exchange, Keyring keys) {
+    private static ApiKey authenticate(Exchange exchange, Keyring keys, Route.Access access) {
         String header = exchange.request().headers().get("authorization");
-        boolean isCurrent = exchange.hasCurrentSettings();
+        // A cluster that has yet to be founded has no stored keys.
+        boolean isCurrent = exchange.hasCurrentSettings()
+                || (access == Route.Access.SETUP && !exchange.reactor().view().hasPlacement());
         ApiKey key = keys.find(header);
         if (!isCurrent && header != null && !ApiKey.ROOT.equals(key)) {
             throw Problem.unavailable("this node is out of touch with the cluster, so only TPAY_ADMIN_KEY works here");

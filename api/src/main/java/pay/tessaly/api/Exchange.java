@@ -16,6 +16,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.SettingsLease;
@@ -47,6 +48,7 @@ public final class Exchange {
     private final RequestLog log;
     private final AdmissionController admission;
     private final ShardSurvey survey;
+    private final SettingsReach reach;
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
@@ -60,7 +62,9 @@ public final class Exchange {
             Consumer<Response> respond,
             RequestLog log,
             AdmissionController admission,
-            ShardSurvey survey) {
+            ShardSurvey survey,
+            SettingsReach reach) {
+        this.reach = reach;
         this.survey = survey;
         this.admission = admission;
         this.reactor = reactor;
@@ -203,12 +207,27 @@ public final class Exchange {
 
     /** False while a key or a secret may have been withdrawn without this node knowing. */
     public boolean hasCurrentSettings() {
-        return reactor.view().settings().isValid(startedMs) || !reactor.view().hasPlacement();
+        return reactor.view().settings().isValid(startedMs);
     }
 
     /** Goes on when a change that has just committed holds at every node, even at one that hasn't heard of it. */
     public void onceOldSettingsExpire(Runnable then) {
-        reactor.loop().schedule(SettingsLease.EXPIRED_EVERYWHERE_MS, () -> run(then));
+        onceOldSettingsCannotLast(() -> reactor.loop().schedule(SettingsLease.EXPIRED_EVERYWHERE_MS, () -> run(then)));
+    }
+
+    /** Goes on if every node has a change that has just committed, or will lose its lease. Otherwise it answers 504. */
+    public void onceOldSettingsCannotLast(Runnable then) {
+        reach.findLaggards(laggards -> resume(() -> {
+            if (!laggards.isEmpty()) {
+                throw new Problem(
+                        504,
+                        "outcome_unknown",
+                        "the change is saved, but the old key or secret may still work at "
+                                + String.join(", ", laggards)
+                                + ", which can't be reached; reconnect or remove those nodes");
+            }
+            then.run();
+        }));
     }
 
     private void awaitPlacement(long version, int pollsLeft, Runnable then) {

@@ -21,6 +21,7 @@ import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.directory.HeartbeatBatcher;
 import pay.tessaly.cluster.directory.Membership;
+import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.SlownessChecks;
@@ -256,9 +257,13 @@ public final class Node {
     private void deliver(Reactor reactor, String from, Message message) {
         messageObserver.accept(message);
         if (message.type() == Message.Type.PEER && !clock.isChecked()) {
-            // Taking no part in consensus keeps it from leading. The sender, at least, is there to tell the time.
+            // The sender, at least, is there to tell the time.
             reactors.getFirst().loop().execute(() -> membership.ping(from));
-            return;
+            // Taking no part in consensus keeps it from leading. The directory dates nothing, and may be needed to
+            // find the nodes that make a majority.
+            if (message.target() != Shard.DIRECTORY_ID) {
+                return;
+            }
         }
         if (message.target() == Shard.DIRECTORY_ID && message.type() == Message.Type.READ) {
             heartbeatBatchers
@@ -329,6 +334,10 @@ public final class Node {
 
     public ScatterGather scatterGather() {
         return scatterGather;
+    }
+
+    public SettingsReach settingsReach() {
+        return membership.reach();
     }
 
     public View view() {

@@ -110,7 +110,7 @@ public final class CallbackSecrets {
             if (untilMs == wallMs) {
                 exchange.onceOldSettingsExpire(answer);
             } else {
-                answer.run();
+                exchange.onceOldSettingsCannotLast(answer);
             }
         });
     }

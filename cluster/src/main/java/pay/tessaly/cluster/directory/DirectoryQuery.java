@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Member;
@@ -15,6 +16,7 @@ public sealed interface DirectoryQuery extends Encodable {
      * Answered with a {@link HeartbeatAnswer} and then, except by release 0.2, the placement's version.
      *
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
+     * @param mayJoin false once the node has been a member in this run of its process. It is sent from level V0_4 on
      */
     record Heartbeat(
             Member member,
@@ -22,7 +24,8 @@ public sealed interface DirectoryQuery extends Encodable {
             long leadersDigest,
             List<ReplicaStatus> replicas,
             Build build,
-            HealthReport health)
+            HealthReport health,
+            boolean mayJoin)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -37,10 +40,14 @@ public sealed interface DirectoryQuery extends Encodable {
                     long leadersDigest,
                     List<ReplicaStatus> replicas,
                     Build build,
-                    HealthReport health) -> {
+                    HealthReport health,
+                    boolean mayJoin) -> {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
                 health.write(out);
+                if (build.requires().atLeast(FeatureLevel.V0_4)) {
+                    out.flag(mayJoin);
+                }
             }
             case Status() -> out.number(1);
         }
@@ -56,7 +63,8 @@ public sealed interface DirectoryQuery extends Encodable {
                         in.number(),
                         in.list(ReplicaStatus::read),
                         Build.read(in),
-                        in.remaining() == 0 ? HealthReport.HEALTHY : HealthReport.read(in));
+                        in.remaining() == 0 ? HealthReport.HEALTHY : HealthReport.read(in),
+                        in.remaining() > 0 && in.flag());
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

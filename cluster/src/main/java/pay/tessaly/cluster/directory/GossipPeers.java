@@ -3,6 +3,7 @@ package pay.tessaly.cluster.directory;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.Member;
@@ -45,13 +46,37 @@ final class GossipPeers {
 
     /** A node that has yet to be admitted takes the place that it will have. */
     static GossipPeers of(Placement placement, Member self) {
-        List<Member> ring = Stream.concat(
-                        placement.members().stream()
-                                .filter(member -> !member.name().equals(self.name())),
-                        Stream.of(self))
-                .sorted(Comparator.comparing(Member::zone).thenComparing(Member::name))
-                .toList();
+        List<Member> ring = inRing(Stream.concat(
+                placement.members().stream().filter(member -> !member.name().equals(self.name())), Stream.of(self)));
         return new GossipPeers(ring.stream().map(Member::address).toList(), ring.indexOf(self));
+    }
+
+    private static List<Member> inRing(Stream<Member> members) {
+        return members.sorted(Comparator.comparing(Member::zone).thenComparing(Member::name))
+                .toList();
+    }
+
+    /** Which of these members have a majority of their samples among them, and so can renew their leases alone. */
+    static List<String> selfSufficient(Placement placement, Set<String> names) {
+        List<String> ring =
+                inRing(placement.members().stream()).stream().map(Member::name).toList();
+        return IntStream.range(0, ring.size())
+                .filter(own -> names.contains(ring.get(own)))
+                .filter(own -> {
+                    List<String> sample = new GossipPeers(ring, own).sample;
+                    return sample.stream().filter(names::contains).count() >= majorityOf(sample);
+                })
+                .mapToObj(ring::get)
+                .toList();
+    }
+
+    /** How many of a sample make a majority with the node itself. */
+    static int majorityOf(List<String> sample) {
+        return (sample.size() - 1) / 2 + 1;
+    }
+
+    int members() {
+        return ring.size();
     }
 
     /**
@@ -60,6 +85,14 @@ final class GossipPeers {
      */
     List<String> sample() {
         return sample;
+    }
+
+    /** The other members. */
+    List<String> unsampled() {
+        return IntStream.range(1, ring.size())
+                .mapToObj(this::ahead)
+                .filter(address -> !sample.contains(address))
+                .toList();
     }
 
     /** Who is told at once when this node has news. */

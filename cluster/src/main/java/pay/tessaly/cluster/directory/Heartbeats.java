@@ -22,6 +22,7 @@ final class Heartbeats {
     private final FeatureLevel newestLevel;
     private final BooleanSupplier leaving;
     private final LeaseRenewal renewal;
+    private final Tenure tenure;
     private long leadersDigest;
     private List<Integer> leaders = List.of();
     private boolean waiting;
@@ -33,6 +34,7 @@ final class Heartbeats {
         this.newestLevel = newestLevel;
         this.leaving = leaving;
         this.renewal = renewal;
+        tenure = new Tenure(self.name());
     }
 
     static long periodMs(Placement placement) {
@@ -46,6 +48,7 @@ final class Heartbeats {
 
     /** Goes on for good. The node must have a placement. */
     void start() {
+        boolean mayJoin = mayJoin();
         if (!waiting) {
             waiting = true;
             var heartbeat = new DirectoryQuery.Heartbeat(
@@ -54,11 +57,16 @@ final class Heartbeats {
                     leadersDigest,
                     List.copyOf(reactor.view().replicas().values()),
                     new Build(newestLevel, reactor.view().placement().level().required()),
-                    reactor.view().health().report());
+                    reactor.view().health().report(),
+                    mayJoin);
             long askedMs = reactor.loop().nowMs();
             reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
         }
         reactor.loop().schedule(periodMs(reactor.view().placement()), this::start);
+    }
+
+    private boolean mayJoin() {
+        return tenure.mayJoin(reactor.view().settings().newest(), reactor.loop().nowMs());
     }
 
     private void learn(long digest, List<Integer> replicaIds) {
@@ -79,7 +87,10 @@ final class Heartbeats {
                 case HeartbeatAnswer.NewLeaders news -> learn(news.digest(), news.applyTo(leaders));
                 case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
             }
-            renewal.onDirectory(body.remaining() == 0 ? 0 : body.number(), askedMs);
+            long version = body.remaining() == 0 ? 0 : body.number();
+            tenure.onDirectory(version);
+            mayJoin();
+            renewal.onDirectory(version, askedMs);
         }
     }
 }

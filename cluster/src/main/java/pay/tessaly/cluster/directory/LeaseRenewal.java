@@ -10,7 +10,8 @@ import pay.tessaly.cluster.placement.SettingsLease;
  *
  * <p>The directory's leader answers a heartbeat with its version, and a node that has that version lacks nothing. But
  * no payment may wait for the directory. So it is also enough that a majority of the node's sample of peers has nothing
- * newer. That can be wrong only while the directory decides on the smaller side of a partition.
+ * newer. That can be wrong only while the directory decides on the smaller side of a partition, which
+ * {@link SettingsReach} finds out.
  */
 final class LeaseRenewal {
     /** Nodes that were away together would vouch for each other before the first of the others had answered. */

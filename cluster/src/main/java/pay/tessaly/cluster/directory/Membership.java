@@ -34,9 +34,10 @@ import pay.tessaly.cluster.store.Format;
  * runs on reactor 0.
  */
 public final class Membership {
+    static final long TICK_MS = 500;
+
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final String FILE = "node";
-    private static final long TICK_MS = 500;
     private static final int TICKS_PER_SEED_GREETING = 10;
 
     private final Reactor reactor;
@@ -52,7 +53,9 @@ public final class Membership {
     private final PlacementHistory placementHistory = new PlacementHistory();
     private final ClusterClock clock;
     private final PeerMonitor monitor;
+    private final ClockPoller clocks;
     private final LeaseRenewal renewal;
+    private final SettingsReach reach;
     private final DirectoryLocator locator;
     private GossipPeers peers;
 
@@ -81,7 +84,9 @@ public final class Membership {
         lobby = new Lobby(reactor.loop(), self, this::send);
         this.clock = clock;
         monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
+        clocks = new ClockPoller(reactor.loop(), clock);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
+        reach = new SettingsReach(reactor, self, this::ping);
         heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
         peers = new GossipPeers(List.of(self.address()), 0);
@@ -118,8 +123,9 @@ public final class Membership {
         }
         peers.sample().forEach(this::ping);
         if (hasPings()) {
+            clocks.tick(peers).forEach(this::ping);
             monitor.tick(peers.sample());
-            renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
+            renewByPeers();
             if (locator.tick(saved, heartbeats.isAnswered())) {
                 follow(saved);
             }
@@ -137,6 +143,16 @@ public final class Membership {
             int replicas = placement.shard(Shard.DIRECTORY_ID).replicas();
             ping(placement.address(Shard.DIRECTORY_ID, reactor.loop().random().nextInt(replicas)));
         }
+    }
+
+    /** A node that isn't listed goes by the directory alone, since {@link SettingsReach} doesn't know of it. */
+    private void renewByPeers() {
+        boolean isListed = saved != null && saved.member(self.name()) != null;
+        renewal.onMajority(isListed ? monitor.majorityAskedMs(peers.sample()) : OptionalLong.empty());
+    }
+
+    public SettingsReach reach() {
+        return reach;
     }
 
     private void follow(Placement placement) {
@@ -185,8 +201,10 @@ public final class Membership {
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());
-                monitor.hear(from, pong, peers.sample());
-                renewal.onMajority(monitor.majorityAskedMs(peers.sample()));
+                monitor.hear(from, pong);
+                clocks.hear(from, pong, peers);
+                reach.hear(from, pong.version());
+                renewByPeers();
             }
             case Gossip.Hello(long version) when version > 0 || reactor.view().hasPlacement() -> onHello(from, version);
             case Gossip.Hello _, Gossip.Enlist _, Gossip.Waiting _, Gossip.Found _ -> {

@@ -13,25 +13,13 @@ import pay.tessaly.cluster.health.OutlierDetector;
 import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.host.Loop;
 
-/** Keeps the peers' last answers to this node's pings, and compares the node's clock, health and speed with them. */
+/** Keeps the peers' last answers to this node's pings, and compares the node's health and speed with them. */
 final class PeerMonitor {
-    /** A clock is read at some moment of the round trip, so it is known only to within half of that. */
-    private static final long MAX_ROUND_TRIP_MS = ClusterClock.TOLERANCE_MS;
-
     private static final long FORGET_MS = 2000;
 
     private record Heard(String from, Gossip.Pong pong, long atMs) {
         SlownessChecks.Peer peer() {
             return new SlownessChecks.Peer(from, pong.zone(), atMs - pong.askedMs(), pong.delays());
-        }
-
-        ClusterClock.Reading reading() {
-            long readMs = (pong.askedMs() + atMs) / 2;
-            return new ClusterClock.Reading(
-                    pong.systemMs() - readMs,
-                    pong.checkedMs() == Gossip.Pong.UNCHECKED
-                            ? OptionalLong.empty()
-                            : OptionalLong.of(pong.checkedMs() - readMs));
         }
     }
 
@@ -51,7 +39,7 @@ final class PeerMonitor {
     }
 
     Gossip.Pong answer(Gossip.Ping ping, long version) {
-        long checkedMs = clock.isChecked() ? loop.wallMs() : Gossip.Pong.UNCHECKED;
+        long checkedMs = clock.isConfirmed() ? loop.wallMs() : Gossip.Pong.UNCHECKED;
         return new Gossip.Pong(
                 version,
                 ping.askedMs(),
@@ -62,20 +50,17 @@ final class PeerMonitor {
                 slowness.delays());
     }
 
-    void hear(String from, Gossip.Pong pong, List<String> sample) {
+    void hear(String from, Gossip.Pong pong) {
         long roundTripMs = loop.nowMs() - pong.askedMs();
         Heard last = byAddress.get(from);
         // One from the future answers this node's last run, whose steady clock was another.
         if (roundTripMs >= 0 && (last == null || last.pong.askedMs() < pong.askedMs())) {
             byAddress.put(from, new Heard(from, pong, loop.nowMs()));
-            if (!clock.isChecked()) {
-                compareClocks(sample);
-            }
         }
     }
 
     void tick(List<String> sample) {
-        compareClocks(sample);
+        byAddress.values().removeIf(heard -> loop.nowMs() - heard.atMs > FORGET_MS);
         slowness.update(sample.stream()
                 .map(byAddress::get)
                 .filter(Objects::nonNull)
@@ -89,19 +74,9 @@ final class PeerMonitor {
         return answersOf(sample)
                 .map(Gossip.Pong::askedMs)
                 .sorted(Comparator.reverseOrder())
-                .skip((sample.size() - 1) / 2)
+                .skip(GossipPeers.majorityOf(sample) - 1)
                 .mapToLong(Long::longValue)
                 .findFirst();
-    }
-
-    private void compareClocks(List<String> sample) {
-        byAddress.values().removeIf(heard -> loop.nowMs() - heard.atMs > FORGET_MS);
-        clock.compare(
-                byAddress.values().stream()
-                        .filter(heard -> heard.atMs - heard.pong.askedMs() <= MAX_ROUND_TRIP_MS)
-                        .map(Heard::reading)
-                        .toList(),
-                sample.size());
     }
 
     private Stream<Gossip.Pong> answersOf(List<String> sample) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
@@ -65,13 +66,21 @@ final class Supervisor implements LeaderRole {
     }
 
     private Answer answer(DirectoryQuery.Heartbeat heartbeat) {
-        if (!roster.hear(heartbeat)) {
+        if (!isShutOut(heartbeat) && !roster.hear(heartbeat)) {
             return Answer.ok(new HeartbeatAnswer.NameTaken());
         }
         byte[] news =
                 leaders.since(heartbeat.leadersDigest(), directory.placement().featureLevel());
         return Answer.ok(out ->
                 out.raw(news, 0, news.length).number(directory.placement().version()));
+    }
+
+    /** A node that was removed and forgotten stays out until someone starts it again. */
+    private boolean isShutOut(DirectoryQuery.Heartbeat heartbeat) {
+        Placement now = directory.placement();
+        return !heartbeat.mayJoin()
+                && now.member(heartbeat.member().name()) == null
+                && now.level().required().atLeast(FeatureLevel.V0_4);
     }
 
     /** A new leader mustn't take a node for silent only because it hasn't heard from it yet. */
@@ -114,6 +123,7 @@ final class Supervisor implements LeaderRole {
             List<Shard> shards = mayPlan ? Planner.plan(now, roster) : now.shards();
             Placement next = now.next(now.isFounded() || allLed, members(now, shards), shards);
             next = mayPlan ? SplitPlanner.plan(next, roster, splittable) : next;
+            next = SettingsReach.notingAdrift(now, next, name -> roster.of(name).isAlive());
             propose(now, next.at(nextLevel(next)));
         }
     }
@@ -135,13 +145,14 @@ final class Supervisor implements LeaderRole {
             }
         }
         roster.alive()
+                .filter(last -> !isShutOut(last))
                 .filter(last -> last.build().supports().atLeast(now.level().required()))
                 .map(DirectoryQuery.Heartbeat::member)
                 .forEach(heard -> members.merge(heard.name(), heard, (known, _) -> heard.with(known.state())));
         return members.values();
     }
 
-    /** A removed node stays listed while it runs, or its next heartbeat would make it a member again. */
+    /** A removed node stays listed while it runs, so that the operator sees that it has yet to be stopped. */
     private boolean mayForget(Member member, List<Shard> shards) {
         return member.state() == Member.State.REMOVED
                 && roster.isComplete()

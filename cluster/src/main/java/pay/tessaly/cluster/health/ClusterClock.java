@@ -1,9 +1,11 @@
 package pay.tessaly.cluster.health;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
 
 /**
@@ -11,7 +13,8 @@ import pay.tessaly.cluster.host.Loop;
  *
  * <p>One entry with a wrong time does lasting harm, since a shard's time never goes back. Noticing a jump and then
  * stepping down would be too late. So the time is the steady clock plus an offset, which follows the system's clock
- * only in small steps, or to where a majority of the peers' clocks have gone too. A jump on one node is never seen.
+ * only in small steps, or to where most of all the members' clocks have gone and stayed. A node that is silent counts
+ * against a change, so a jump on a minority is never seen.
  *
  * <p>All offsets here are from this node's steady clock. Only one loop may call the methods that change it.
  */
@@ -21,17 +24,70 @@ public final class ClusterClock {
     /** Clocks that are closer than this agree. It is far above what NTP leaves, and twice the error of a reading. */
     public static final long TOLERANCE_MS = 2000;
 
-    /** How long a starting node waits for a majority, or for a peer that knows the time. */
-    static final long MAX_UNDECIDED_MS = 1500;
+    /** A step of most clocks is taken for a correction once it has lasted this long. */
+    public static final long LASTING_MS = 60_000;
 
-    /** One peer's clocks: its system's, and its time of day if it has checked that. */
+    /** How long a starting node that has heard a peer waits for a majority, before it guesses. */
+    public static final long MAX_UNDECIDED_MS = 60_000;
+
+    /** How long it listens for a peer that is running, before it believes the system's clocks of those that start. */
+    static final long LISTEN_MS = 1000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** One peer's clocks: its system's, and its time of day if that is confirmed. */
     public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs) {}
+
+    /**
+     * The peers that have answered lately.
+     *
+     * @param sampled how many peers this node always asks
+     * @param silent how many of those have no reading here
+     * @param members all of the cluster's, this node included
+     */
+    public record Poll(List<Reading> peers, int sampled, int silent, int members) {
+        private List<Long> checked() {
+            return peers.stream()
+                    .flatMapToLong(peer -> peer.checkedOffsetMs.stream())
+                    .sorted()
+                    .boxed()
+                    .toList();
+        }
+
+        private List<Long> clocks(long own) {
+            return Stream.concat(Stream.of(own), peers.stream().map(Reading::systemOffsetMs))
+                    .sorted()
+                    .toList();
+        }
+
+        private boolean isComplete() {
+            return 1 + peers.size() >= members;
+        }
+
+        /** Where most members' clocks are, of these sorted ones. */
+        private OptionalLong majority(List<Long> clocks) {
+            return clocks.isEmpty() || 2 * agreeing(clocks, median(clocks)) <= members
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(median(clocks));
+        }
+    }
+
+    private enum Trust {
+        NONE,
+        /** It goes by this time, but tells no peer of it, and drops it for any better one. */
+        GUESSED,
+        CONFIRMED
+    }
 
     private final Loop system;
     private final NodeHealth health;
     private volatile long offsetMs;
-    private volatile boolean checked;
-    private long undecidedUntilMs = Long.MAX_VALUE;
+    private volatile Trust trust = Trust.NONE;
+    private boolean inDoubt;
+    private long firstHeardMs = NEVER;
+    private long stepSinceMs = NEVER;
+    private long stepToMs;
 
     public ClusterClock(Loop system, NodeHealth health) {
         this.system = system;
@@ -44,9 +100,19 @@ public final class ClusterClock {
         return new CheckedLoop(loop);
     }
 
-    /** False until a starting node has compared its clock with another's. It must not lead before then. */
+    /** False until a starting node has compared its clock with others. It must stamp no entry before then. */
     public boolean isChecked() {
-        return checked;
+        return trust != Trust.NONE;
+    }
+
+    /** Whether its time comes from a majority, so that other nodes may take it over. */
+    public boolean isConfirmed() {
+        return trust == Trust.CONFIRMED;
+    }
+
+    /** Whether the sample can't settle the time, so that the other members should be asked too. */
+    public boolean isInDoubt() {
+        return inDoubt;
     }
 
     public long systemMs() {
@@ -56,53 +122,111 @@ public final class ClusterClock {
     /** For a cluster whose nodes don't all tell their time yet. */
     public void trustSystem() {
         offsetMs = systemOffsetMs();
-        checked = true;
+        trust = Trust.CONFIRMED;
     }
 
-    /** @param asked how many peers were asked for these readings */
-    public void compare(List<Reading> peers, int asked) {
+    public void compare(Poll poll) {
         long own = systemOffsetMs();
-        List<Long> clocks = new ArrayList<>(List.of(own));
-        peers.forEach(peer -> clocks.add(peer.systemOffsetMs));
-        // The first to answer a starting node may be just those that share its wrong time server.
-        int voters = Math.max(2, checked ? clocks.size() : 1 + asked);
-        OptionalLong agreed = clocks.stream()
-                .filter(clock ->
-                        2 * clocks.stream().filter(other -> agree(clock, other)).count() > voters)
-                .mapToLong(Long::longValue)
-                .findFirst();
-        if (agreed.isEmpty()) {
-            agreed = checked ? OptionalLong.of(offsetMs) : firstGuess(peers, clocks);
+        if (isConfirmed()) {
+            keep(poll, own);
+        } else if (!poll.peers.isEmpty()) {
+            find(poll, own);
         }
-        agreed.ifPresent(offset -> adopt(offset, own));
+        if (isChecked()) {
+            report(own);
+        }
     }
 
-    /** Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it. */
-    private OptionalLong firstGuess(List<Reading> peers, List<Long> clocks) {
-        OptionalLong known = peers.stream()
-                .flatMapToLong(peer -> peer.checkedOffsetMs.stream())
-                .min();
-        if (known.isPresent() || peers.isEmpty()) {
-            return known;
+    /** For a node that has the cluster's time. */
+    private void keep(Poll poll, long own) {
+        List<Long> clocks = poll.clocks(own);
+        List<Long> checked = poll.checked();
+        inDoubt = !allAgree(clocks, offsetMs) || !allAgree(checked, offsetMs);
+        OptionalLong most = !inDoubt && 2 * poll.silent <= poll.sampled ? OptionalLong.of(own) : poll.majority(clocks);
+        if (most.isPresent() && !agree(most.getAsLong(), offsetMs)) {
+            // A peer that goes by that time already has waited, or has run on while this machine was suspended.
+            if (hasLasted(most.getAsLong()) || agreeing(checked, most.getAsLong()) > 0) {
+                adopt(most.getAsLong(), own);
+            }
+        } else {
+            stepSinceMs = NEVER;
+            most.ifPresent(agreed -> adopt(agreed, own));
         }
-        undecidedUntilMs = Math.min(undecidedUntilMs, system.nowMs() + MAX_UNDECIDED_MS);
-        return system.nowMs() < undecidedUntilMs
-                ? OptionalLong.empty()
-                : OptionalLong.of(clocks.stream().sorted().toList().get((clocks.size() - 1) / 2));
+        if (most.isEmpty() || !agree(most.getAsLong(), offsetMs)) {
+            // A suspension puts a steady clock back, and never ahead.
+            poll.majority(checked).stream()
+                    .filter(theirs -> theirs - offsetMs > TOLERANCE_MS)
+                    .forEach(theirs -> adopt(theirs, own));
+        }
+    }
+
+    private boolean hasLasted(long toMs) {
+        if (stepSinceMs == NEVER || !agree(toMs, stepToMs)) {
+            stepSinceMs = system.nowMs();
+            LOG.warn(
+                    "most nodes' clocks have stepped by {} s; the cluster follows them if that lasts for {} s",
+                    (toMs - offsetMs) / 1000,
+                    LASTING_MS / 1000);
+        }
+        stepToMs = toMs;
+        return system.nowMs() - stepSinceMs >= LASTING_MS;
+    }
+
+    /** For a node that starts. The first to answer may be just those that share its wrong time server. */
+    private void find(Poll poll, long own) {
+        firstHeardMs = Math.min(firstHeardMs, system.nowMs());
+        long waitedMs = system.nowMs() - firstHeardMs;
+        List<Long> clocks = poll.clocks(own);
+        List<Long> checked = poll.checked();
+        OptionalLong most = poll.majority(clocks);
+        if (!checked.isEmpty()) {
+            adopt(median(checked), own);
+        } else if (poll.silent == 0 && allAgree(clocks, own)) {
+            adopt(own, own);
+        } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
+            adopt(most.getAsLong(), own);
+        } else if (poll.isComplete() || waitedMs >= MAX_UNDECIDED_MS) {
+            // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
+            guess(poll.isComplete() ? median(clocks) : clocks.getFirst());
+        }
+        inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
+    }
+
+    private void guess(long guessMs) {
+        if (trust == Trust.NONE) {
+            LOG.warn("no majority of the nodes agrees on the time of day, so this node guesses until one does");
+        }
+        offsetMs = trust == Trust.NONE || offsetMs - guessMs > TOLERANCE_MS ? guessMs : offsetMs;
+        trust = Trust.GUESSED;
     }
 
     private void adopt(long agreed, long own) {
-        if (agree(own, agreed)) {
-            offsetMs = own;
+        offsetMs = agree(own, agreed) ? own : agreed;
+        stepSinceMs = NEVER;
+        trust = Trust.CONFIRMED;
+    }
+
+    private void report(long own) {
+        if (agree(own, offsetMs)) {
             health.pass(CHECK);
         } else {
-            offsetMs = agreed;
             health.fail(
                     CHECK,
                     "this node's clock is %d s %s the cluster's"
-                            .formatted(Math.abs(own - agreed) / 1000, own > agreed ? "ahead of" : "behind"));
+                            .formatted(Math.abs(own - offsetMs) / 1000, own > offsetMs ? "ahead of" : "behind"));
         }
-        checked = true;
+    }
+
+    private static long median(List<Long> sorted) {
+        return sorted.get((sorted.size() - 1) / 2);
+    }
+
+    private static boolean allAgree(List<Long> clocks, long with) {
+        return agreeing(clocks, with) == clocks.size();
+    }
+
+    private static long agreeing(List<Long> clocks, long with) {
+        return clocks.stream().filter(clock -> agree(clock, with)).count();
     }
 
     private static boolean agree(long one, long other) {

@@ -11,7 +11,7 @@ public final class SettingsLease {
     /** Counted from when the node asked, so a late answer gives no more. It assumes that clocks run at about one speed. */
     public static final long DURATION_MS = 3000;
 
-    /** This long after a change has committed, no node relies on the settings from before. The rest is for gossip. */
+    /** This long after the last renewal of older settings, no node relies on them. The rest is slack. */
     public static final long EXPIRED_EVERYWHERE_MS = DURATION_MS + 500;
 
     private volatile @Nullable Placement newest;

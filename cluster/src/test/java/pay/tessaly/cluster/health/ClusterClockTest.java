@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
 
@@ -23,8 +25,13 @@ class ClusterClockTest {
         return new Reading(errorMs, OptionalLong.of(0));
     }
 
+    /** In a cluster so small that every peer is asked. */
     private long errorAfter(int asked, Reading... peers) {
-        clock.compare(List.of(peers), asked);
+        return errorAfter(new Poll(List.of(peers), asked, asked - peers.length, 1 + asked));
+    }
+
+    private long errorAfter(Poll poll) {
+        clock.compare(poll);
         return clock.on(system).wallMs() - system.nowMs();
     }
 
@@ -51,11 +58,99 @@ class ClusterClockTest {
     }
 
     @Test
-    void aStepOfMostClocksIsFollowed() {
+    void aStepOfMostClocksIsFollowedOnceItHasLasted() {
         errorAfter(2, running(0), running(0));
         assertThat(errorAfter(2, running(-60_000), running(0))).isZero();
+        assertThat(errorAfter(2, running(-60_000), running(-60_000))).isZero();
+        system.pass(ClusterClock.LASTING_MS - 1);
+        assertThat(errorAfter(2, running(-60_000), running(-60_000))).isZero();
+        system.pass(1);
         assertThat(errorAfter(2, running(-60_000), running(-60_000))).isEqualTo(-60_000);
         assertThat(fails()).isTrue();
+    }
+
+    @Test
+    void shortJumpsDoNotAddUp() {
+        for (int jump = 0; jump < 3; jump++) {
+            errorAfter(2, running(0), running(0));
+            errorAfter(2, running(MONTH_MS), running(MONTH_MS));
+            system.pass(ClusterClock.LASTING_MS - 1);
+            assertThat(errorAfter(2, running(MONTH_MS), running(MONTH_MS))).isZero();
+        }
+    }
+
+    /** Nothing tells it from a correction. */
+    @Test
+    @ExpectedToFail(value = "most-clocks-jump-and-time-stays-ahead", withExceptions = AssertionError.class)
+    void aLongJumpOfMostClocksIsNeverSeen() {
+        errorAfter(2, running(0), running(0));
+        errorAfter(2, running(MONTH_MS), running(MONTH_MS));
+        system.pass(2 * ClusterClock.LASTING_MS);
+        assertThat(errorAfter(2, running(MONTH_MS), running(MONTH_MS))).isZero();
+    }
+
+    @Test
+    void silentMembersCountAgainstAStep() {
+        errorAfter(4, running(0), running(0), running(0), running(0));
+        system.setWallErrorMs(MONTH_MS);
+        errorAfter(4, running(MONTH_MS), running(0));
+        system.pass(2 * ClusterClock.LASTING_MS);
+        assertThat(errorAfter(4, running(MONTH_MS), running(0))).isZero();
+    }
+
+    @Test
+    void aMinorityCannotCreepAway() {
+        errorAfter(4, running(0), running(0), running(0), running(0));
+        for (long errorMs = 1000; errorMs < 10_000; errorMs += 1000) {
+            system.setWallErrorMs(errorMs);
+            assertThat(errorAfter(4, running(errorMs))).isZero();
+        }
+    }
+
+    @Test
+    void mostOfASampleIsNotMostOfTheCluster() {
+        errorAfter(2, running(0), running(0));
+        system.setWallErrorMs(MONTH_MS);
+        Reading wrong = running(MONTH_MS);
+        Poll sample = new Poll(List.of(wrong, wrong, wrong, running(0), running(0), running(0)), 6, 0, 9);
+        errorAfter(sample);
+        system.pass(2 * ClusterClock.LASTING_MS);
+        assertThat(errorAfter(sample)).isZero();
+        assertThat(clock.isInDoubt()).isTrue();
+    }
+
+    @Test
+    void aMachineThatWasSuspendedCatchesUpAtOnce() {
+        errorAfter(2, running(0), running(0));
+        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS));
+        assertThat(errorAfter(2, later, later)).isEqualTo(MONTH_MS);
+
+        system.setWallErrorMs(2 * MONTH_MS);
+        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS))))
+                .as("beside a dead node")
+                .isEqualTo(2 * MONTH_MS);
+    }
+
+    @Test
+    void aRunningPeerOutweighsMostClocksThatStart() {
+        system.setWallErrorMs(MONTH_MS);
+        errorAfter(2, starting(MONTH_MS));
+        assertThat(clock.isChecked()).isFalse();
+        assertThat(errorAfter(2, starting(MONTH_MS), running(0))).isZero();
+    }
+
+    @Test
+    void aMinorityThatStartsAloneWaitsAndThenOnlyGuesses() {
+        system.setWallErrorMs(MONTH_MS);
+        errorAfter(4, starting(MONTH_MS));
+        system.pass(ClusterClock.MAX_UNDECIDED_MS - 1);
+        errorAfter(4, starting(MONTH_MS));
+        assertThat(clock.isChecked()).isFalse();
+        system.pass(1);
+        errorAfter(4, starting(MONTH_MS));
+        assertThat(clock.isChecked()).isTrue();
+        assertThat(clock.isConfirmed()).isFalse();
+        assertThat(errorAfter(4, starting(MONTH_MS), starting(0))).isZero();
     }
 
     @Test

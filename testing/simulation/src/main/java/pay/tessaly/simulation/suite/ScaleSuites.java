@@ -11,11 +11,14 @@ import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.Death;
 import pay.tessaly.simulation.scale.Decisions;
+import pay.tessaly.simulation.scale.DividedDecisions;
 import pay.tessaly.simulation.scale.NewAddresses;
 import pay.tessaly.simulation.scale.Operator;
 import pay.tessaly.simulation.scale.Outages;
+import pay.tessaly.simulation.scale.RemovedNodes;
 import pay.tessaly.simulation.scale.TrailingSuccessor;
 import pay.tessaly.simulation.scale.UnfitNodes;
+import pay.tessaly.simulation.scale.WrongClocks;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -69,6 +72,15 @@ public final class ScaleSuites {
                                 world -> payments(world, 200, Outages.ofLedger(world))),
                         3),
                 new Listed(new Suite("decisions", Decisions::shape, world -> List.of(new Decisions(world))), 40),
+                new Listed(
+                        new Suite(
+                                "divided-decisions",
+                                DividedDecisions::shape,
+                                world -> List.of(new DividedDecisions(world))),
+                        15),
+                new Listed(
+                        new Suite("removed-nodes", RemovedNodes::shape, world -> List.of(new RemovedNodes(world))), 15),
+                new Listed(new Suite("wrong-clocks", WrongClocks::shape, world -> List.of(new WrongClocks(world))), 20),
                 new Listed(
                         new Suite(
                                 "node-health", UnfitNodes::shape, world -> payments(world, 500, new UnfitNodes(world))),

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -66,10 +67,34 @@ class RetiredCallbackSecretTest {
         assertThat(statuses).containsOnly(503, 401);
     }
 
+    @Test
+    void isNotCalledRetiredWhileMostNodesMayStillTakeIt() {
+        for (int added = 0; added < 3; added++) {
+            world.addMachine().start();
+        }
+        assertThat(time.passUntil(world::isReady, 30_000)).isTrue();
+        time.passMs(20_000);
+        Shard directory = world.placement().orElseThrow().shard(Shard.DIRECTORY_ID);
+        Machine office = world.machine(directory.node(0));
+        world.machines().stream()
+                .filter(machine -> machine != office && !machine.name().equals(directory.node(1)))
+                .forEach(Machine::freeze);
+        time.passMs(5000);
+
+        List<Reply> replies = new ArrayList<>();
+        world.client().call(office, "PUT", "/v1/gateway/webhook-secret", rotation(0), replies::add);
+        time.passMs(6000);
+        assertThat(replies.getFirst().status()).isEqualTo(504);
+        assertThat(replies.getFirst().text("detail")).contains("may still work at", directory.node(2));
+    }
+
+    private static String rotation(int overlapS) {
+        return "{\"secret\": \"" + PRESENT + "\", \"overlap_s\": " + overlapS + '}';
+    }
+
     private void rotate(int overlapS) {
-        String body = "{\"secret\": \"" + PRESENT + "\", \"overlap_s\": " + overlapS + '}';
         assertThat(world.client()
-                        .await("PUT", "/v1/gateway/webhook-secret", body)
+                        .await("PUT", "/v1/gateway/webhook-secret", rotation(overlapS))
                         .status())
                 .isEqualTo(200);
     }
