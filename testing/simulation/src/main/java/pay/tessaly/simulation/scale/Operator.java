@@ -1,7 +1,10 @@
 package pay.tessaly.simulation.scale;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -10,9 +13,11 @@ import pay.tessaly.simulation.world.World;
 /** Adds, drains and removes nodes at random. After the heal, the cluster must come to rest with nothing on those. */
 public final class Operator implements Scenario {
     private static final int MAX_MACHINES = 7;
+    private static final long RESTART_MS = 8000;
 
     private final World world;
     private final Timeline time;
+    private final Set<Machine> removed = new LinkedHashSet<>();
     private int callsUnderWay;
 
     public Operator(World world) {
@@ -23,12 +28,16 @@ public final class Operator implements Scenario {
     }
 
     private void act() {
-        String path = "/v1/cluster/nodes/" + world.anyMachine().name();
+        Machine machine = world.anyMachine();
+        String path = "/v1/cluster/nodes/" + machine.name();
         switch (time.random().nextInt(6)) {
             case 0, 1 -> join();
             case 2, 3 -> call("PUT", path + "/drain");
             case 4 -> call("DELETE", path + "/drain");
-            default -> call("DELETE", path);
+            default -> {
+                removed.add(machine);
+                call("DELETE", path);
+            }
         }
     }
 
@@ -48,6 +57,24 @@ public final class Operator implements Scenario {
                     "%s",
                     reply);
         });
+    }
+
+    @Override
+    public void heal() {
+        time.afterMs(RESTART_MS, this::restartForgotten);
+    }
+
+    /** A removed node that the directory has forgotten joins only when it is started again. */
+    private void restartForgotten() {
+        for (Machine machine : removed) {
+            if (machine.isUp() && world.placement().orElseThrow().member(machine.name()) == null) {
+                machine.kill();
+                machine.start();
+            }
+        }
+        if (removed.stream().anyMatch(Machine::isUp)) {
+            time.afterMs(RESTART_MS, this::restartForgotten);
+        }
     }
 
     @Override
