@@ -3,50 +3,87 @@ package pay.tessaly.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Recognises a card number where a token belongs, as a form, a card reader or a person would write one. */
+/**
+ * Recognises a card number anywhere in a text, as a form, a card reader or a person would write one. One number in ten
+ * has a valid check digit, so it must also be grouped as a card's is, and have a scheme's first digits and length.
+ */
 final class CardNumbers {
     private static final int MIN_DIGITS = 12;
     private static final int MAX_DIGITS = 19;
+    private static final int MIN_GROUP_DIGITS = 3;
 
-    /** UUIDs and hexadecimal ids have long runs of digits by chance, and one run in ten has a valid check digit. */
-    private static final Pattern OPAQUE_ID = Pattern.compile("(?=.*[A-Za-z])[A-Za-z0-9_-]+");
+    /** A number, an expiry with a four-digit year, and a security code. */
+    private static final int MAX_RUN_DIGITS = 26;
 
-    private static final Pattern WITH_EXPIRY = Pattern.compile("([0-9]{15,16})(0[1-9]|1[0-2])(20)?[0-9]{2}");
+    private static final String DAY_MONTH = "(0[1-9]|[12][0-9]|3[01])(0[1-9]|1[0-2])";
 
-    /** The schemes' ranges begin with 22 to 27, or with 3 to 6. Unix times and dates don't. */
-    private static final Pattern ISSUED = Pattern.compile("(2[2-7]|[3-6][0-9])[0-9]{11,17}");
+    /** What has long runs of digits for reasons of its own. */
+    private static final Pattern HARMLESS = Pattern.compile("(?<![A-Za-z0-9])("
+            + String.join(
+                    "|",
+                    "[A-Za-z][A-Za-z0-9]*_[A-Za-z0-9_-]+",
+                    "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}",
+                    "(?=[0-9]*[A-Fa-f])([0-9a-f]{16}|\\p{XDigit}{24,})",
+                    "(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9]+)?",
+                    "[0-9]{1,2}(?<mark>[-/.])[0-9]{1,2}\\k<mark>(19|20)?[0-9]{2}(?!\\k<mark>[0-9])",
+                    "([01]?[0-9]|2[0-3]):[0-5][0-9](:[0-5][0-9]([.,][0-9]{1,9})?)?Z?",
+                    DAY_MONTH + "(19|20)[0-9]{2}([0-9]{6})?",
+                    "\\+[0-9]{1,15}")
+            + ")(?![A-Za-z0-9])");
+
+    private static final Pattern ISSUED = Pattern.compile(String.join(
+            "|",
+            "4[0-9]{12}",
+            "3[0689][0-9]{12}",
+            "3[47][0-9]{13}",
+            "(50|5[6-8]|6[37])[0-9]{11,13}",
+            "(2[2-7]|8[12]|97)[0-9]{14}",
+            "(220|3[015689][0-9]|[4-6][0-9]{2})[0-9]{13,16}"));
+
+    private static final String EXPIRY = "(?:0[1-9]|1[0-2])(?:20)?[0-9]{2}";
+
+    /** A number with its expiry or its security code, and nothing between them. */
+    private static final List<Pattern> RUN_TOGETHER = List.of(
+            Pattern.compile("([0-9]{16})(?:" + EXPIRY + ")?(?:[0-9]{3})?"),
+            Pattern.compile("([0-9]{15})(?:" + EXPIRY + ")?(?:[0-9]{4})?"),
+            Pattern.compile(EXPIRY + "([0-9]{16})"));
 
     private CardNumbers() {}
 
     static boolean occursIn(String text) {
-        return occursIn(text, CardNumbers::isCardNumber);
+        return occursIn(
+                text, digits -> hasCheckDigit(digits) && ISSUED.matcher(digits).matches());
     }
 
-    /** For a program's label. One timestamp or order number in ten has a valid check digit, so it must also begin as a card's does. */
-    static boolean occursInLabel(String text) {
-        return !text.isEmpty()
-                && occursIn(
-                        text,
-                        digits -> isCardNumber(digits) && ISSUED.matcher(digits).matches());
+    /** Where only a token belongs, a number of any scheme counts. */
+    static boolean occursInToken(String text) {
+        return occursIn(text, CardNumbers::hasCheckDigit);
     }
 
-    private static boolean occursIn(String text, Predicate<CharSequence> isCard) {
-        if (isPrefixedToken(text) || OPAQUE_ID.matcher(text).matches()) {
+    private static boolean occursIn(String text, Predicate<String> isCard) {
+        if (!hasEnoughDigits(text)) {
             return false;
         }
-        return digitRuns(text).stream().anyMatch(groups -> startsWithCardNumber(groups, isCard));
-    }
-
-    /** Such as {@code tok_visa}. Nearly every checkout has one, so this allocates nothing. */
-    private static boolean isPrefixedToken(String text) {
-        for (int i = 1; i < text.length(); i++) {
-            if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
-                return false;
+        for (List<String> groups : digitRuns(HARMLESS.matcher(text).replaceAll("x"))) {
+            for (int first = 0; first < groups.size(); first++) {
+                if (startsWithCardNumber(groups.subList(first, groups.size()), isCard)) {
+                    return true;
+                }
             }
         }
-        return Character.isLetter(text.charAt(0));
+        return false;
+    }
+
+    /** Nearly every checkout's texts end here, so this allocates nothing. */
+    private static boolean hasEnoughDigits(String text) {
+        int digits = 0;
+        for (int i = 0; i < text.length(); i++) {
+            digits += Character.isDigit(text.codePointAt(i)) ? 1 : 0;
+        }
+        return digits >= MIN_DIGITS;
     }
 
     /** The groups of digits between one letter and the next. Anything else, visible or not, only separates groups. */
@@ -66,20 +103,34 @@ final class CardNumbers {
         return runs;
     }
 
-    /** What follows the number, such as an expiry and a security code, doesn't matter. */
-    private static boolean startsWithCardNumber(List<String> groups, Predicate<CharSequence> isCard) {
+    /** A number stands in groups of three digits or more, but for its last. Or it is spelled out in ones or twos. */
+    private static boolean startsWithCardNumber(List<String> groups, Predicate<String> isCard) {
+        int firstSize = groups.getFirst().length();
+        boolean isSpelledOut = firstSize < MIN_GROUP_DIGITS;
         StringBuilder digits = new StringBuilder();
         for (String group : groups) {
-            var withExpiry = WITH_EXPIRY.matcher(digits.append(group));
-            if (isCard.test(digits) || (withExpiry.matches() && isCard.test(withExpiry.group(1)))) {
+            if (digits.append(group).length() > MAX_RUN_DIGITS || (isSpelledOut && group.length() > firstSize)) {
+                return false;
+            }
+            if (isCard.test(digits.toString()) || isRunTogether(digits.toString(), isCard)) {
                 return true;
+            }
+            if (!isSpelledOut && group.length() < MIN_GROUP_DIGITS && digits.length() < MIN_DIGITS) {
+                return false;
             }
         }
         return false;
     }
 
+    private static boolean isRunTogether(String digits, Predicate<String> isCard) {
+        return RUN_TOGETHER.stream()
+                .map(form -> form.matcher(digits))
+                .filter(Matcher::matches)
+                .anyMatch(found -> isCard.test(found.group(1)));
+    }
+
     /** The right length, and Luhn's check digit. */
-    private static boolean isCardNumber(CharSequence digits) {
+    private static boolean hasCheckDigit(String digits) {
         int sum = 0;
         for (int i = 0; i < digits.length(); i++) {
             int value = (digits.charAt(digits.length() - 1 - i) - '0') << (i % 2);

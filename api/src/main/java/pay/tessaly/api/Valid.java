@@ -12,15 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.money.journal.Currencies;
 
 /** The rules for ids, currencies and payment methods, wherever in a request they stand. */
 public final class Valid {
 
     private static final int MAX_TOKEN_CHARS = 255;
-    private static final String CARD_NUMBER = "looks like a card number, which must never be stored";
-    private static final Set<String> CURRENCIES = Currency.getAvailableCurrencies().stream()
-            .map(Currency::getCurrencyCode)
-            .collect(Collectors.toUnmodifiableSet());
 
     /** ISO 4217 lists these as current, though none is a country's first currency. */
     private static final List<String> SECOND_CURRENCIES =
@@ -45,20 +42,18 @@ public final class Valid {
 
     public static String currency(String field, @Nullable String text) {
         String code = text == null || !isAscii(text) ? "" : text.toUpperCase(Locale.ROOT);
-        if (!CURRENCIES.contains(code)) {
+        if (!Currencies.MINOR_DIGITS.containsKey(code)) {
             throw Problem.invalid(field, "must be an ISO 4217 code, such as USD");
         }
         return code;
     }
 
     /** For a new sale. Balances in a currency that has been withdrawn can still be read and paid out. */
-    public static String currencyInUse(String field, String text) {
-        String code = currency(field, text);
+    public static void requireInUse(String field, String code) {
         if (!IN_USE.contains(code)) {
             throw Problem.invalid(
                     field, "must be a currency that is in use, and not a withdrawn one, a metal or a test code");
         }
-        return code;
     }
 
     /** Other letters may turn into ASCII ones in upper case, as a sharp s does. */
@@ -79,20 +74,11 @@ public final class Valid {
         return text;
     }
 
-    /** Text that a person typed. */
-    public static String remark(String field, String text, int maxChars) {
-        if (!text(field, text, maxChars).isEmpty() && CardNumbers.occursIn(text)) {
-            throw Problem.invalid(field, CARD_NUMBER);
+    /** For any free text that is kept. */
+    public static void requireNoCardNumber(String field, String text) {
+        if (CardNumbers.occursIn(text)) {
+            throw Problem.invalid(field, "looks like a card number, which must never be stored");
         }
-        return text;
-    }
-
-    /** Text that a program made, in which long numbers are common. */
-    public static String label(String field, String text, int maxChars) {
-        if (CardNumbers.occursInLabel(text(field, text, maxChars))) {
-            throw Problem.invalid(field, CARD_NUMBER);
-        }
-        return text;
     }
 
     private static boolean isUnicode(String text) {
@@ -103,9 +89,12 @@ public final class Valid {
         if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS || !isUnicode(text)) {
             throw Problem.invalid(field, "must be 1 to 255 characters");
         }
-        if (CardNumbers.occursIn(text)) {
+        return text;
+    }
+
+    public static void requireToken(String field, String paymentMethod) {
+        if (CardNumbers.occursInToken(paymentMethod)) {
             throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
         }
-        return text;
     }
 }

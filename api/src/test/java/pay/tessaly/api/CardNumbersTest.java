@@ -2,6 +2,10 @@ package pay.tessaly.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -29,24 +33,53 @@ class CardNumbersTest {
                 "42424242424242421230",
                 "3782822463100051230",
                 ";4242424242424242=30121010000?",
-                "Visa 4242 4242 4242 4242, 12/30"
+                "Visa 4242 4242 4242 4242, 12/30",
+                "12/28 4242 4242 4242 4242 123",
+                "Refund $25.00 - 4242 4242 4242 4242",
+                "order 1234, 4242424242424242",
+                "2027-01-07 09:30 4242-4242-4242-4242",
+                "card:4242424242424242",
+                "visa-4242-4242-4242-4242",
+                "cc4242424242424242",
+                "pan=4242424242424242&cvv=123",
+                "card_number=5555555555554444",
+                "{\"card_number\":\"2223003122003222\"}",
+                "J.Doe,4242424242424242,12/28,123",
+                "B4242424242424242^DOE/J^2812",
+                "%B378282246310005^DOE/J^2812",
+                "42 42 42 42 42 42 42 42",
+                "4 2 4 2 4 2 4 2 4 2 4 2 4 2 4 2",
+                "12284242424242424242",
+                "42424242424242421228123",
+                "3056 930902 5904",
+                "4222222222222",
+                "6205 5000 0000 0000 004"
             })
     void aCardNumberIsFoundHoweverItIsWritten(String text) {
         assertThat(CardNumbers.occursIn(text)).isTrue();
-        assertThat(CardNumbers.occursInLabel(text)).isTrue();
+        assertThat(CardNumbers.occursInToken(text)).isTrue();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"t", "tok_visa", "pm_4242424242424242", "4242424242424241", "4242", "card ending in 4242"})
+    @ValueSource(
+            strings = {
+                "t",
+                "tok_visa",
+                "pm_4242424242424242",
+                "4242424242424241",
+                "4242",
+                "card ending in 4242",
+                "see order_4242424242424242, please"
+            })
     void aTokenPasses(String text) {
         assertThat(CardNumbers.occursIn(text)).isFalse();
-        assertThat(CardNumbers.occursInLabel(text)).isFalse();
+        assertThat(CardNumbers.occursInToken(text)).isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1_799_318_400_000L, 1_799_318_400_000_000L, 20_270_107_104_500L})
-    void timesPassAsLabelsWhateverTheirLastDigit(long time) {
-        assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursInLabel);
+    void timesPassWhateverTheirLastDigit(long time) {
+        assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursIn);
     }
 
     @Test
@@ -54,6 +87,39 @@ class CardNumbersTest {
         Random random = new Random(1);
         assertThat(Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
                         .limit(100_000))
+                .noneMatch(CardNumbers::occursInToken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'Parcel returned' yyyy-MM-dd HH:mm",
+                "yyyy-MM-dd'T'HH:mm:ss.SSSSSS'Z'",
+                "dd/MM/yy HH:mm:ss",
+                "dd.MM.yyyy HH:mm:ss",
+                "MM/dd/yyyy hh:mm a",
+                "dd-MM-yy - dd-MM-yy HH:mm",
+                "yy-MM-dd HH:mm:ss.SSS",
+                "ddMMyyyyHHmmss",
+                "ddMMyyyy-ddMMyyyy",
+                "yyyyMMdd HHmmss",
+                "'orders 4711 4712 4713' yyyy-MM-dd"
+            })
+    void noDateIsTakenForACardNumber(String form) {
+        assertThat(LongStream.range(0, 20_000)
+                        .mapToObj(step -> LocalDateTime.of(2026, 1, 1, 0, 0).plus(Duration.ofMillis(step * 7_654_321)))
+                        .map(DateTimeFormatter.ofPattern(form, Locale.ROOT)::format))
+                .noneMatch(CardNumbers::occursIn);
+    }
+
+    @Test
+    void phoneNumbersAndHashesPass() {
+        Random random = new Random(1);
+        assertThat(random.longs(20_000)
+                        .boxed()
+                        .flatMap(number -> Stream.of(
+                                "call +49151" + Math.floorMod(number, 100_000_000),
+                                "a%015x%016x".formatted(number >>> 4, random.nextLong()))))
                 .noneMatch(CardNumbers::occursIn);
     }
 }

@@ -10,13 +10,13 @@ class ValidTest {
     @ParameterizedTest
     @ValueSource(strings = {"usd", "EUR", "JPY", "KWD", "SSP", "XOF", "XAF", "XCD", "XPF", "CLF", "LSL", "BTN", "PAB"})
     void aSaleMayBeInAnyCurrencyThatIsInUse(String code) {
-        assertThat(Valid.currencyInUse("currency", code)).isUpperCase().isEqualToIgnoringCase(code);
+        assertThat(forSale(code)).isUpperCase().isEqualToIgnoringCase(code);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"XXX", "XTS", "XAU", "DEM"})
     void otherCodesOnlyNameBalancesThatExist(String code) {
-        assertThatThrownBy(() -> Valid.currencyInUse("currency", code)).hasMessageContaining("in use");
+        assertThatThrownBy(() -> forSale(code)).hasMessageContaining("in use");
         assertThat(Valid.currency("currency", code)).isEqualTo(code);
     }
 
@@ -24,5 +24,11 @@ class ValidTest {
     @ValueSource(strings = {"ßp", "uſd", "ınr", "US", ""})
     void whatOnlyLooksLikeACodeIsRefused(String text) {
         assertThatThrownBy(() -> Valid.currency("currency", text)).hasMessageContaining("ISO 4217");
+    }
+
+    private static String forSale(String text) {
+        String code = Valid.currency("currency", text);
+        Valid.requireInUse("currency", code);
+        return code;
     }
 }

@@ -1,7 +1,6 @@
 package pay.tessaly.api.console;
 
 import java.util.ArrayList;
-import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +15,7 @@ import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.journal.Currencies;
 
 /** The console, and the calls that exist for it and for operators' scripts. */
 public final class ConsoleRoutes {
@@ -54,12 +54,8 @@ public final class ConsoleRoutes {
 
     /** Browsers know how prices are usually shown, which for some currencies isn't ISO 4217's minor unit. */
     private static Map<String, Integer> unusualMinorDigits() {
-        Map<String, Integer> digits = new TreeMap<>();
-        for (Currency currency : Currency.getAvailableCurrencies()) {
-            if (currency.getDefaultFractionDigits() != USUAL_MINOR_DIGITS) {
-                digits.put(currency.getCurrencyCode(), Math.max(0, currency.getDefaultFractionDigits()));
-            }
-        }
+        Map<String, Integer> digits = new TreeMap<>(Currencies.MINOR_DIGITS);
+        digits.values().removeIf(each -> each == USUAL_MINOR_DIGITS);
         return digits;
     }
 

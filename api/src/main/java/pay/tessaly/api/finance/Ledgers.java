@@ -8,6 +8,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Target;
+import pay.tessaly.api.Valid;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
@@ -64,6 +65,7 @@ final class Ledgers {
                         .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
             throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
         }
+        Valid.requireNoCardNumber("reason", reason);
         return reason;
     }
 

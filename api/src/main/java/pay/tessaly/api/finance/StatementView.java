@@ -9,7 +9,6 @@ import static pay.tessaly.money.journal.Account.PENDING;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Currency;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.api.Cursor;
@@ -18,6 +17,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Adjustment;
+import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Totals;
@@ -62,8 +62,7 @@ record StatementView(
 
     /** The pages, one after another, make one file: only the first has the column names. */
     Response csv(boolean majorUnits) {
-        int decimals =
-                majorUnits ? Math.max(0, Currency.getInstance(query.currency()).getDefaultFractionDigits()) : 0;
+        int decimals = majorUnits ? Currencies.MINOR_DIGITS.getOrDefault(query.currency(), 0) : 0;
         StringBuilder csv = new StringBuilder();
         if (query.whole().equals(Span.UNSET)) {
             csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));

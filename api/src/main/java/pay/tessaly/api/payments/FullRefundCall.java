@@ -19,6 +19,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.RefundNote;
 
 /** A request about a refund of all that remains. Its wait is for each of the parts in turn. */
 public final class FullRefundCall {
@@ -52,10 +53,14 @@ public final class FullRefundCall {
         }
         Fields body = exchange.body(Set.of("seller", "refund_reason", "metadata"));
         String seller = body.has("seller") ? body.id("seller") : "";
-        exchange.write(
-                shard(),
-                new CheckoutCommand.RefundAll(checkout, id, seller, Notes.ofRefund(exchange, body)),
-                this::onSaved);
+        RefundNote note = Notes.ofRefund(exchange, body);
+        new RulesForNew(exchange, shard(), FullRefund.key(checkout, id))
+                .check(
+                        () -> Notes.requireNoCardNumber(note),
+                        saved -> Notes.isSaved(
+                                note, FullRefund.Shown.read(saved).refund().note()),
+                        () -> exchange.write(
+                                shard(), new CheckoutCommand.RefundAll(checkout, id, seller, note), this::onSaved));
     }
 
     private void read() {

@@ -27,8 +27,8 @@ final class Notes {
             if (!Ids.isValid(pair.getKey())) {
                 throw body.invalid("metadata", "must have names of 1 to 64 characters of A-Za-z0-9_.-, as ids have");
             }
-            String name = Valid.label("metadata", pair.getKey(), MAX_TEXT_CHARS);
-            String value = Valid.label("metadata." + name, pair.getValue(), MAX_TEXT_CHARS);
+            // An error must not repeat a name that is a card number.
+            String value = Valid.text("a value of metadata", pair.getValue(), MAX_TEXT_CHARS);
             bytes += pair.getKey().length() + value.getBytes(UTF_8).length;
         }
         if (bytes > Metadata.MAX_BYTES) {
@@ -40,10 +40,27 @@ final class Notes {
         return new Metadata(pairs);
     }
 
+    static void requireNoCardNumber(Metadata metadata) {
+        metadata.pairs().forEach((name, value) -> {
+            Valid.requireNoCardNumber("metadata", name);
+            Valid.requireNoCardNumber("metadata." + name, value);
+        });
+    }
+
+    static void requireNoCardNumber(RefundNote note) {
+        Valid.requireNoCardNumber("refund_reason", note.reason());
+        requireNoCardNumber(note.metadata());
+    }
+
+    /** Whether the two say the same, whichever keys sent them. */
+    static boolean isSaved(RefundNote asked, RefundNote saved) {
+        return saved.reason().equals(asked.reason()) && saved.metadata().equals(asked.metadata());
+    }
+
     /** During an upgrade a plain refund goes on as before, without its key's name. */
     static RefundNote ofRefund(Exchange exchange, Fields body) {
         String reason = body.has("refund_reason")
-                ? Valid.remark("refund_reason", body.text("refund_reason"), MAX_TEXT_CHARS)
+                ? Valid.text("refund_reason", body.text("refund_reason"), MAX_TEXT_CHARS)
                 : "";
         RefundNote note = new RefundNote(reason, metadata(exchange, body), exchange.keyName());
         if (note.hasContent()) {

@@ -77,13 +77,21 @@ public final class PaymentRoutes {
         SagaCall<Checkout> call = checkout(exchange);
         call.requireRoom();
         Fields body = exchange.body(ORDER_FIELDS);
-        Order order = order(exchange, body);
-        if (body.has(ThreeDSecureJson.FIELD)) {
-            order = order.with(ThreeDSecureJson.read(body));
+        Order plain = order(exchange, body);
+        boolean allowsChallenge = body.has(ThreeDSecureJson.FIELD);
+        Order order = allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain;
+        if (allowsChallenge) {
             call.stopAtChallenge();
         }
         exchange.requireLevel(order.since());
-        call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order));
+        call.checkIfNew(
+                () -> {
+                    Valid.requireInUse("currency", order.currency());
+                    Valid.requireToken("payment_method", order.paymentMethod());
+                    Notes.requireNoCardNumber(order.metadata());
+                },
+                saved -> saved.order().meansSameAs(order),
+                () -> call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order)));
     }
 
     private static Order order(Exchange exchange, Fields body) {
@@ -92,7 +100,7 @@ public final class PaymentRoutes {
             throw body.invalid("capture", "must be automatic or manual");
         }
         String shopper = body.id("shopper");
-        String currency = Valid.currencyInUse("currency", body.text("currency"));
+        String currency = body.currency("currency");
         String paymentMethod = Valid.paymentMethod("payment_method", body.text("payment_method"));
         int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
         List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LEG_FIELDS);
@@ -132,14 +140,16 @@ public final class PaymentRoutes {
     private static void askRefund(Exchange exchange, ResentTransfers resent) {
         SagaCall<Refund> call = refund(exchange);
         Fields body = exchange.body(Set.of("seller", "amount", "refund_reason", "metadata"));
-        call.write(
-                new CheckoutCommand.AskRefund(
-                        exchange.target().segment(3),
-                        exchange.target().segment(5),
-                        body.id("seller"),
-                        body.amount("amount"),
-                        Notes.ofRefund(exchange, body)),
-                resent);
+        var asked = new CheckoutCommand.AskRefund(
+                exchange.target().segment(3),
+                exchange.target().segment(5),
+                body.id("seller"),
+                body.amount("amount"),
+                Notes.ofRefund(exchange, body));
+        call.checkIfNew(
+                () -> Notes.requireNoCardNumber(asked.note()),
+                saved -> Notes.isSaved(asked.note(), saved.note()),
+                () -> call.write(asked, resent));
     }
 
     private static void payOut(Exchange exchange, ResentTransfers resent) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
@@ -103,7 +104,13 @@ final class SagaCall<S extends Saga> {
         exchange.requireRoomAt(shard);
     }
 
+    /** See {@link RulesForNew}. */
+    void checkIfNew(Runnable rules, Predicate<S> isSame, Runnable then) {
+        new RulesForNew(exchange, shard, key).check(rules, saved -> isSame.test(reader.apply(key, saved)), then);
+    }
+
     void write(Command command) {
+        exchange.requireLevel(command.since());
         exchange.write(shard, command, this::onSaga);
         trace();
     }

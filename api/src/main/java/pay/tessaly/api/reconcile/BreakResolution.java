@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.FeatureLevel;
@@ -44,6 +45,7 @@ final class BreakResolution {
         if (note.isBlank() || note.length() > MAX_NOTE_CHARS) {
             throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
         }
+        Valid.requireNoCardNumber("note", note);
         version = (int) body.whole("version", 1, Integer.MAX_VALUE, 0);
         direction = body.has("direction") ? direction(exchange, body) : null;
         boolean givesMoney = body.has("currency") || body.has("amount");

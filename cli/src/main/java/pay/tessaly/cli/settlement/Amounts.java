@@ -1,11 +1,9 @@
 package pay.tessaly.cli.settlement;
 
 import java.math.BigDecimal;
-import java.util.Currency;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import pay.tessaly.money.journal.Currencies;
 
 /** How a file writes its amounts. {@code 120.00} may be 120 dollars or 120 cents, so without being told, it is refused. */
 public enum Amounts {
@@ -22,16 +20,13 @@ public enum Amounts {
     private static final Pattern SYMBOL = Pattern.compile("^\\p{Sc} ?| ?\\p{Sc}$");
     private static final Pattern SEPARATOR = Pattern.compile("[^0-9]");
     private static final int DIGITS_IN_GROUP = 3;
-    private static final Map<String, Integer> DECIMALS = Currency.getAvailableCurrencies().stream()
-            .collect(Collectors.toMap(Currency::getCurrencyCode, each -> Math.max(0, each.getDefaultFractionDigits())));
-
     /**
      * @param written has no sign
      * @throws IllegalArgumentException with what the amount must be
      */
     long toMinorUnits(String written, String currency) {
         String text = this == MAJOR ? SYMBOL.matcher(written).replaceAll("") : written;
-        int decimals = DECIMALS.getOrDefault(currency, 2);
+        int decimals = Currencies.MINOR_DIGITS.getOrDefault(currency, 2);
         Matcher number = PLAIN.matcher(text);
         Matcher grouped = GROUPED.matcher(text);
         boolean isPlain = number.matches();

@@ -230,7 +230,7 @@ public final class Order implements Encodable {
     }
 
     /** Equal but for the order of the legs. */
-    boolean meansSameAs(Order other) {
+    public boolean meansSameAs(Order other) {
         return shopper().equals(other.shopper())
                 && currency().equals(other.currency())
                 && paymentMethod().equals(other.paymentMethod())

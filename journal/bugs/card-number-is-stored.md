@@ -1,0 +1,19 @@
+# card-number-is-stored
+
+**Found by** a model-run test of the clients.
+
+**How it showed.** A whole card number was saved, and shown again, if it stood after another number (`12/28 4242 …`) or in a text with no space that began with a letter (`pan=4242…`).
+
+**Cause.** `CardNumbers` tried only the start of each run of digits, and took any text without a space for a token. The reasons of holds, adjustments and resolved breaks weren't checked at all.
+
+**Fix.** It tries every group of digits as a start. Only single words are exempt: an id with a prefix and an underscore, a UUID, a hash, a date, a time and a phone number with a plus. More starts mean more false
+alarms, so a number must also be grouped as a card's is, and have a scheme's first digits and length. In `payment_method` any scheme counts. The finance team's reasons and notes are checked too.
+
+A stricter rule would have refused the repeat of an order that 0.3.0 had saved. See [upgrade-refuses-repeat-of-saved-order](upgrade-refuses-repeat-of-saved-order.md).
+
+**What is left.** A bare 16-digit id that begins as a card does can't be told from one, and one in ten is refused. Ids and `return_url` aren't checked, since that would refuse one such order in ten with no way round.
+Numbers that 0.3.0 stored stay in the history.
+
+**Cost.** A value such as `order-4000123412341234`, with a dash, may be refused where it passed before.
+
+**Test.** `CardNumbersTest.aCardNumberIsFoundHoweverItIsWritten`.
