@@ -20,6 +20,7 @@ public final class Api {
     private final List<Route> routes;
     private final AdmissionController admission;
     private final ShardSurvey survey;
+    private final List<Wakefulness> wakefulnesses;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
@@ -27,6 +28,9 @@ public final class Api {
         this.routes = List.copyOf(routes);
         survey = new ShardSurvey(node.reactors().getFirst(), node.scatterGather());
         node.scatterGather().offer(survey);
+        wakefulnesses = node.reactors().stream()
+                .map(each -> new Wakefulness(each.loop()))
+                .toList();
         admission = new AdmissionController(node.reactors().size());
     }
 
@@ -34,10 +38,11 @@ public final class Api {
         RequestLog log = new RequestLog(meters, accessLog);
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(reactor.view(), adminKey);
+        Wakefulness wakefulness = wakefulnesses.get(reactor.index());
         return (request, respond) -> {
             Exchange exchange =
                     new Exchange(reactor, asProbe(request), respond, log, admission, survey, node.settingsReach());
-            exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys));
+            exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys, wakefulness));
         };
     }
 
@@ -49,7 +54,7 @@ public final class Api {
         return Request.get(request.target().equals("/") ? "/readyz" : request.target(), request.headers());
     }
 
-    private void handle(Exchange exchange, Route route, Keyring keys) {
+    private void handle(Exchange exchange, Route route, Keyring keys, Wakefulness wakefulness) {
         Route.Access access = route.access();
         if (access != Route.Access.OPEN && access != Route.Access.GATEWAY) {
             Scope scope = authenticate(exchange, keys, access).scope();
@@ -59,6 +64,10 @@ public final class Api {
         }
         if (access != Route.Access.OPEN && access != Route.Access.SETUP && !node.isFounded()) {
             throw Problem.unavailable(node.whyNotReady());
+        }
+        // A callback tells of a fact, which is never out of date.
+        if (!exchange.isRead() && access != Route.Access.GATEWAY && wakefulness.hasJustWoken()) {
+            throw Problem.unavailable("this node has just woken from a stall, and can't tell how old this request is");
         }
         route.handler().accept(exchange);
     }

@@ -25,9 +25,13 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
 
     private static final String PREFIX = "key/";
 
-    /** It has the hash in it, so that the second of two racing creations can't replace a key that was given out. */
     public String setting() {
-        return PREFIX + name + '/' + sha256;
+        return prefixOf(name) + sha256;
+    }
+
+    /** How the setting of a key with this name starts. */
+    public static String prefixOf(String name) {
+        return PREFIX + name + '/';
     }
 
     public String value() {

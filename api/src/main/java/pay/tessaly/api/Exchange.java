@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
@@ -38,9 +37,6 @@ import tools.jackson.core.JsonGenerator;
 public final class Exchange {
     private static final Pattern TRACE_PARENT =
             Pattern.compile("(?!ff)[0-9a-f]{2}-((?!0{32})[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(-.*)?");
-
-    private static final long SETTING_POLL_MS = 5;
-    private static final int MAX_SETTING_POLLS = 200;
 
     private final Reactor reactor;
     private final Consumer<Response> respond;
@@ -196,13 +192,9 @@ public final class Exchange {
         }
     }
 
-    /** Changes one of {@link Placement#settings}. An empty value removes it. Goes on once this node has it. */
+    /** See {@link DirectoryWrites#configure}. */
     public void configure(String name, String value, Runnable then) {
-        reactor.router()
-                .write(
-                        Shard.DIRECTORY_ID,
-                        new DirectoryCommand.Configure(reactor.loop().random().nextLong(), name, value),
-                        answer -> run(() -> awaitPlacement(body(answer).number(), MAX_SETTING_POLLS, then)));
+        new DirectoryWrites(this).configure(name, value, then);
     }
 
     /** False while a key or a secret may have been withdrawn without this node knowing. */
@@ -228,16 +220,6 @@ public final class Exchange {
             }
             then.run();
         }));
-    }
-
-    private void awaitPlacement(long version, int pollsLeft, Runnable then) {
-        if (placement().version() >= version) {
-            then.run();
-        } else if (pollsLeft == 0) {
-            throw Problem.of(new Answer.Unknown());
-        } else {
-            reactor.loop().schedule(SETTING_POLL_MS, () -> run(() -> awaitPlacement(version, pollsLeft - 1, then)));
-        }
     }
 
     /** Like {@link #write}, for a query. */

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -142,6 +143,8 @@ public final class Connection implements AutoCloseable {
             throws TessalyException, InterruptedException {
         long endNanos = System.nanoTime() + deadline.toNanos();
         boolean isWrite = !method.equals("GET");
+        // By this the cluster knows a late copy of a change of its settings.
+        String id = UUID.randomUUID().toString();
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
         for (int failures = 1; ; failures++) {
@@ -151,6 +154,7 @@ public final class Connection implements AutoCloseable {
             String why;
             try {
                 Reply reply = attempt(
+                        id,
                         method,
                         node + target,
                         json,
@@ -189,10 +193,11 @@ public final class Connection implements AutoCloseable {
     }
 
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
-    private Reply attempt(String method, String url, String json, Duration timeout)
+    private Reply attempt(String id, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(url))
                 .header("Authorization", "Bearer " + key)
+                .header("Tpay-Request-Id", id)
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
                 .build();

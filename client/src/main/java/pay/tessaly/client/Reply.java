@@ -2,6 +2,7 @@ package pay.tessaly.client;
 
 import java.net.http.HttpHeaders;
 import java.time.Duration;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -9,6 +10,25 @@ import tools.jackson.databind.node.MissingNode;
 
 /** One HTTP answer. */
 public record Reply(int status, String text, HttpHeaders headers) {
+    /** The codes that depend only on the request, or on something that never changes back. */
+    private static final Set<String> FINAL_CODES = Set.of(
+            "malformed_json",
+            "invalid_field",
+            "unknown_field",
+            "id_reused",
+            "already_completed",
+            "already_compensated",
+            "captured_per_leg",
+            "captured_whole",
+            "leg_already_captured",
+            "leg_already_canceled",
+            "already_stopped",
+            "already_released",
+            "not_deferred",
+            "already_paid",
+            "break_changed",
+            "key_revoked");
+
     /** A missing node if the body isn't JSON. */
     public JsonNode json() {
         try {
@@ -36,9 +56,14 @@ public record Reply(int status, String text, HttpHeaders headers) {
         return status == 408 || status == 429 || status >= 500;
     }
 
-    /** Whether any copy of the request must get this refusal too. A key or a missing resource can change. */
+    /** Empty if there is none. */
+    String code() {
+        return json().path("code").asString("");
+    }
+
+    /** Whether any copy of the request must get this refusal too, whenever it arrives. */
     boolean refusesEveryCopy() {
-        return status == 400 || status == 409 || status == 413 || status == 422;
+        return status == 413 || FINAL_CODES.contains(code());
     }
 
     Duration retryAfter() {

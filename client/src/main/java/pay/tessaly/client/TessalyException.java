@@ -16,7 +16,7 @@ public abstract sealed class TessalyException extends Exception {
         Rejected(Reply reply) {
             super(reply.detail(), null);
             status = reply.status();
-            code = reply.json().path("code").asString("");
+            code = reply.code();
         }
 
         public int status() {

@@ -18,7 +18,7 @@ final class ScriptedNodes implements AutoCloseable {
         void play(HttpExchange exchange) throws IOException;
     }
 
-    record Seen(int port, String request, String body, long atNanos) {}
+    record Seen(int port, String request, String id, String body, long atNanos) {}
 
     static final Line SILENCE = exchange -> {};
     static final Line HANG_UP = HttpExchange::close;
@@ -81,6 +81,7 @@ final class ScriptedNodes implements AutoCloseable {
         seen.add(new Seen(
                 exchange.getLocalAddress().getPort(),
                 exchange.getRequestMethod() + " " + exchange.getRequestURI(),
+                exchange.getRequestHeaders().getFirst("Tpay-Request-Id"),
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8),
                 System.nanoTime()));
         line.play(exchange);

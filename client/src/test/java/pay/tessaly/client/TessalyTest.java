@@ -61,6 +61,16 @@ class TessalyTest {
         assertThat(nodes.seen.subList(0, 3)).extracting(Seen::port).doesNotHaveDuplicates();
     }
 
+    @Test
+    void allCopiesOfACallHaveOneIdAndTheNextCallAnother() throws Exception {
+        start(QUICK, problem(504, "outcome_unknown"), checkout(200, "completed"));
+        create(Wait.NONE);
+        create(Wait.NONE);
+
+        List<String> ids = nodes.seen.stream().map(Seen::id).toList();
+        assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    }
+
     static Stream<Arguments> endings() {
         Line unknown = problem(504, "outcome_unknown");
         return Stream.of(
@@ -75,6 +85,16 @@ class TessalyTest {
                 ending("a proxy's 503", OutcomeUnknown.class, reply(503, "<html>"), LONG_OVERLOAD),
                 ending("a bad key", Rejected.class, problem(401, "unauthorized")),
                 ending("a key revoked after a 504", OutcomeUnknown.class, unknown, problem(401, "unauthorized")),
+                ending(
+                        "an order may yet be sold",
+                        OutcomeUnknown.class,
+                        SILENCE,
+                        problem(409, "checkout_not_completed")),
+                ending("a leg may yet be sold", OutcomeUnknown.class, unknown, problem(409, "not_sold")),
+                ending("room may be made", OutcomeUnknown.class, unknown, problem(409, "too_many_open")),
+                ending("a zone may appear", OutcomeUnknown.class, unknown, problem(422, "unknown_zone")),
+                ending("a code of a later release", OutcomeUnknown.class, unknown, problem(409, "new")),
+                ending("the only copy is refused", Rejected.class, problem(409, "too_many_open")),
                 ending("a conflict settles every copy", Rejected.class, unknown, problem(409, "id_reused")));
     }
 

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
@@ -102,11 +105,17 @@ public final class CallbackSecrets {
         }
         long wallMs = exchange.reactor().loop().wallMs();
         long untilMs = wallMs + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
-        String previous = untilMs == wallMs ? NONE : previous(setting(exchange).split(" "), secret, wallMs);
-        exchange.configure(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs, () -> {
+        requireCurrentSettings(exchange);
+        Function<Placement, Map<String, String>> rotated = placement -> {
+            String previous =
+                    untilMs == wallMs ? NONE : previous(settingIn(placement).split(" "), secret, wallMs);
+            return Map.of(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs);
+        };
+        new DirectoryWrites(exchange).revise(SETTING, rotated, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
-            Runnable answer = () ->
-                    exchange.json(200, json -> json.writeStringProperty("previous_valid_until", Json.time(untilMs)));
+            long savedUntilMs = Long.parseLong(settingIn(exchange.placement()).split(" ", -1)[2]);
+            Runnable answer = () -> exchange.json(
+                    200, json -> json.writeStringProperty("previous_valid_until", Json.time(savedUntilMs)));
             if (untilMs == wallMs) {
                 exchange.onceOldSettingsExpire(answer);
             } else {
@@ -117,8 +126,12 @@ public final class CallbackSecrets {
 
     /** The sealed secret that overlaps with a new one. */
     private String previous(String[] before, String secret, long wallMs) {
-        if (Set.of(CONFIGURED, NONE).contains(before[0])) {
-            return before[0];
+        if (before[0].equals(CONFIGURED)) {
+            // The variable may be given the new secret while the old one still overlaps.
+            return seal.close(configured.written());
+        }
+        if (before[0].equals(NONE)) {
+            return NONE;
         }
         String current = seal.open(before[0]);
         if (secret.equals(current)) {
@@ -128,11 +141,17 @@ public final class CallbackSecrets {
     }
 
     private static String setting(Exchange exchange) {
+        requireCurrentSettings(exchange);
+        return settingIn(requireNonNull(exchange.reactor().view().settings().newest()));
+    }
+
+    private static void requireCurrentSettings(Exchange exchange) {
         if (!exchange.hasCurrentSettings()) {
             throw Problem.unavailable("this node is out of touch with the cluster, so its webhook secret may be old");
         }
-        return requireNonNull(exchange.reactor().view().settings().newest())
-                .settings()
-                .getOrDefault(SETTING, NEVER_ROTATED);
+    }
+
+    private static String settingIn(Placement placement) {
+        return placement.settings().getOrDefault(SETTING, NEVER_ROTATED);
     }
 }

@@ -5,16 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.ApiKey;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
 import pay.tessaly.base.Sha256;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
 
@@ -43,21 +46,34 @@ public final class KeyRoutes {
             throw body.invalid("scope", "must be checkout, support, finance, read-only, metrics or admin");
         }
         exchange.requireLevel(scope.since());
-        if (name.equals(ApiKey.ROOT.name()) || exists(exchange, name)) {
-            throw new Problem(409, "name_taken", "a key has or had this name; choose another");
-        }
-        if (keys(exchange).size() >= MAX_KEYS) {
-            throw new Problem(409, "too_many_keys", "a cluster holds at most " + MAX_KEYS + " keys");
-        }
         byte[] random = new byte[KEY_BYTES];
         RANDOM.nextBytes(random);
         String secret = "tpk_" + HexFormat.of().formatHex(random);
         String hash = HexFormat.of().formatHex(Sha256.newDigest().digest(secret.getBytes(UTF_8)));
         ApiKey key = new ApiKey(name, scope, hash, exchange.reactor().loop().wallMs(), ApiKey.State.LIVE);
-        exchange.configure(key.setting(), key.value(), () -> {
+        new DirectoryWrites(exchange).revise(ApiKey.prefixOf(name), placement -> add(key, placement), () -> {
+            // Another copy of this request may have made the key, with a secret that only its answer had.
+            if (!exchange.placement().settings().containsKey(key.setting())) {
+                throw nameTaken();
+            }
             LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
             exchange.json(200, json -> show(key, json.writeStringProperty("key", secret)));
         });
+    }
+
+    private static Map<String, String> add(ApiKey key, Placement placement) {
+        if (key.name().equals(ApiKey.ROOT.name())
+                || !placement.settingsUnder(ApiKey.prefixOf(key.name())).isEmpty()) {
+            throw nameTaken();
+        }
+        if (ApiKey.all(placement.settings()).size() >= MAX_KEYS) {
+            throw new Problem(409, "too_many_keys", "a cluster holds at most " + MAX_KEYS + " keys");
+        }
+        return Map.of(key.setting(), key.value());
+    }
+
+    private static Problem nameTaken() {
+        return new Problem(409, "name_taken", "a key has or had this name; choose another");
     }
 
     private static void list(Exchange exchange) {
@@ -93,10 +109,6 @@ public final class KeyRoutes {
                 .filter(key -> key.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> Problem.notFound("no key has this name"));
-    }
-
-    private static boolean exists(Exchange exchange, String name) {
-        return keys(exchange).stream().anyMatch(key -> key.name().equals(name));
     }
 
     private static List<ApiKey> keys(Exchange exchange) {

@@ -6,8 +6,10 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -51,29 +53,49 @@ public record WebhookRoutes(Seal seal) {
         if (!Event.TYPES.containsAll(types)) {
             throw body.invalid("types", "must be among " + String.join(", ", Event.TYPES));
         }
-        List<Webhook> all = Webhook.allIn(exchange.placement());
-        Optional<Webhook> known =
-                all.stream().filter(webhook -> webhook.id().equals(id)).findFirst();
-        if (known.isEmpty() && all.size() >= MAX_WEBHOOKS) {
-            throw new Problem(409, "too_many_webhooks", "a cluster has " + MAX_WEBHOOKS + " webhooks at most");
-        }
-        String kept = known.map(webhook -> seal.open(webhook.sealedSecret())).orElseGet(WebhookRoutes::newSecret);
-        // Release 0.2 took shorter secrets, and a webhook may keep the one that it has.
-        String secret = !body.has("secret") || body.text("secret").equals(kept) ? kept : secret(body);
         EventFeed.readEnds(exchange, ends -> {
-            Webhook webhook = new Webhook(
+            Webhook fresh = new Webhook(
                     id,
                     url,
                     types.stream().distinct().toList(),
-                    seal.close(secret),
-                    known.map(Webhook::createdAtMs)
-                            .orElse(exchange.reactor().loop().wallMs()),
-                    known.map(Webhook::starts).orElse(ends));
-            exchange.configure(
-                    Webhook.settingName(id),
-                    webhook.settingValue(),
-                    () -> exchange.json(200, json -> view(webhook, json).writeStringProperty("secret", secret)));
+                    seal.close(newSecret()),
+                    exchange.reactor().loop().wallMs(),
+                    ends);
+            new DirectoryWrites(exchange).revise(Webhook.PREFIX, placement -> changes(fresh, body, placement), () -> {
+                Webhook saved = find(exchange, id);
+                exchange.json(
+                        200, json -> view(saved, json).writeStringProperty("secret", seal.open(saved.sealedSecret())));
+            });
         });
+    }
+
+    /** @param fresh the webhook as it is to be if it is new and was given no secret */
+    private Map<String, String> changes(Webhook fresh, Fields body, Placement placement) {
+        List<Webhook> all = Webhook.allIn(placement);
+        Webhook known = all.stream()
+                .filter(each -> each.id().equals(fresh.id()))
+                .findFirst()
+                .orElse(fresh);
+        if (!all.contains(known) && all.size() >= MAX_WEBHOOKS) {
+            throw new Problem(409, "too_many_webhooks", "a cluster has " + MAX_WEBHOOKS + " webhooks at most");
+        }
+        String kept = seal.open(known.sealedSecret());
+        String sealed = kept == null ? fresh.sealedSecret() : known.sealedSecret();
+        // Release 0.2 took shorter secrets, and a webhook may keep the one that it has.
+        if (body.has("secret") && !body.text("secret").equals(kept)) {
+            sealed = seal.close(secret(body));
+        }
+        Webhook next = new Webhook(fresh.id(), fresh.url(), fresh.types(), sealed, known.createdAtMs(), known.starts());
+        Map<String, String> changes = new TreeMap<>(WebhookSuspension.onMove(known, next, placement));
+        changes.put(Webhook.settingName(next.id()), next.settingValue());
+        return changes;
+    }
+
+    private static Webhook find(Exchange exchange, String id) {
+        return Webhook.allIn(exchange.placement()).stream()
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> Problem.notFound("there is no such webhook"));
     }
 
     private static URI url(Fields body) {
@@ -120,11 +142,7 @@ public record WebhookRoutes(Seal seal) {
     }
 
     private static void reinstate(Exchange exchange) {
-        String id = exchange.id(3, "id");
-        Webhook webhook = Webhook.allIn(exchange.placement()).stream()
-                .filter(each -> each.id().equals(id))
-                .findFirst()
-                .orElseThrow(() -> Problem.notFound("there is no such webhook"));
+        Webhook webhook = find(exchange, exchange.id(3, "id"));
         exchange.configure(
                 WebhookSuspension.setting(webhook), "", () -> exchange.json(200, json -> view(webhook, json)));
     }

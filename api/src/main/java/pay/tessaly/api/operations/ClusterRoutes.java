@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import pay.tessaly.api.ClusterInspector;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
-import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.FaultTolerance;
@@ -121,22 +121,14 @@ public final class ClusterRoutes {
 
     private static void setState(Exchange exchange, Member.State state) {
         String name = member(exchange);
-        exchange.reactor()
-                .router()
-                .write(
-                        Shard.DIRECTORY_ID,
-                        new DirectoryCommand.SetState(
-                                exchange.reactor().loop().random().nextLong(Long.MAX_VALUE), name, state),
-                        answer -> exchange.run(() -> {
-                            String obstacle = Exchange.body(answer).text();
-                            if (!obstacle.isEmpty()) {
-                                throw new Problem(409, "cannot_change_node", obstacle);
-                            }
-                            exchange.json(
-                                    200,
-                                    json -> json.writeStringProperty("name", name)
-                                            .writeStringProperty("state", Json.name(state)));
-                        }));
+        new DirectoryWrites(exchange)
+                .setState(
+                        name,
+                        state,
+                        () -> exchange.json(
+                                200,
+                                json -> json.writeStringProperty("name", name)
+                                        .writeStringProperty("state", Json.name(state))));
     }
 
     private static String member(Exchange exchange) {

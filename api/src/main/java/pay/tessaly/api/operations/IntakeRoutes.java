@@ -2,12 +2,15 @@ package pay.tessaly.api.operations;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.backup.RestoredSettings;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.Intake;
 
@@ -27,23 +30,24 @@ public final class IntakeRoutes {
                 .filter(each -> Json.name(each).equals(exchange.target().segment(3)))
                 .findFirst()
                 .orElseThrow(() -> Problem.invalid("kind", "must be checkouts, refunds or payouts"));
-        if (!RestoredSettings.pauses(exchange.placement(), kind)) {
-            change(exchange, kind, paused ? "yes" : "", paused);
-        } else if (paused) {
-            change(exchange, kind, RestoredSettings.pause(true), true);
-        } else {
-            throw new Problem(
-                    409,
-                    "not_reconciled",
-                    "the cluster was restored; run `tpay " + (kind == Intake.CHECKOUTS ? "promote`" : "recover`"));
-        }
+        new DirectoryWrites(exchange)
+                .revise(kind.setting(), placement -> Map.of(kind.setting(), value(placement, kind, paused)), () -> {
+                    LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
+                    show(exchange);
+                });
     }
 
-    private static void change(Exchange exchange, Intake kind, String value, boolean paused) {
-        exchange.configure(kind.setting(), value, () -> {
-            LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
-            show(exchange);
-        });
+    private static String value(Placement placement, Intake kind, boolean paused) {
+        if (!RestoredSettings.pauses(placement, kind)) {
+            return paused ? "yes" : "";
+        }
+        if (paused) {
+            return RestoredSettings.pause(true);
+        }
+        throw new Problem(
+                409,
+                "not_reconciled",
+                "the cluster was restored; run `tpay " + (kind == Intake.CHECKOUTS ? "promote`" : "recover`"));
     }
 
     private static void show(Exchange exchange) {

@@ -30,16 +30,15 @@ final class LeaderZoneRoutes {
                 .sorted()
                 .toList();
         if (!zones.contains(zone)) {
-            throw body.invalid(
-                    "zone",
+            // It has a code of its own, since the same request succeeds once such a node has joined.
+            throw new Problem(
+                    422,
+                    "unknown_zone",
                     zones.isEmpty()
-                            ? "must be a node's zone, and no node was started with --zone"
-                            : "must be one of " + String.join(", ", zones));
+                            ? "zone must be a node's zone, and no node was started with --zone"
+                            : "zone must be one of " + String.join(", ", zones));
         }
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
-            throw Problem.unavailable(
-                    "this needs every node to run release " + FeatureLevel.V0_3.release() + " or later");
-        }
+        exchange.requireLevel(FeatureLevel.V0_3);
         configure(exchange, zone);
     }
 

@@ -13,6 +13,8 @@ info:
     Any node answers any request. The caller chooses each id, and the id is the idempotency key, for ever: the same
     request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
     means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields.
+    Give all attempts of a change to keys, webhooks, pauses or nodes the same random `Tpay-Request-Id` header, so that a
+    late copy is dropped.
 servers:
   - url: http://127.0.0.1:7101
     description: The first node of `tpay up`

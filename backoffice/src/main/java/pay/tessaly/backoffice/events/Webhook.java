@@ -15,7 +15,7 @@ import pay.tessaly.cluster.placement.Placement;
  */
 public record Webhook(
         String id, URI url, List<String> types, String sealedSecret, long createdAtMs, List<Long> starts) {
-    private static final String PREFIX = "webhook:";
+    public static final String PREFIX = "webhook:";
     private static final int VERSION = 1;
 
     /** What release 0.2 stored for a webhook that was given no types, and so wants those that came later too. */

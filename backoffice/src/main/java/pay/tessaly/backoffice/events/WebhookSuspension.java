@@ -27,6 +27,14 @@ public final class WebhookSuspension {
                 changeId, setting(webhook), webhook.url().toString());
     }
 
+    /** The change that forgets a 410 when a webhook is given another address, so that it can go back to the first. */
+    public static Map<String, String> onMove(Webhook before, Webhook after, Placement placement) {
+        String at = placement.settings().get(setting(before));
+        return at == null || at.equals(AT_ANY_ADDRESS) || before.url().equals(after.url())
+                ? Map.of()
+                : Map.of(setting(before), "");
+    }
+
     public static String setting(Webhook webhook) {
         return "suspended-webhook/" + webhook.name();
     }

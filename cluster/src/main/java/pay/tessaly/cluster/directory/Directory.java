@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -50,6 +51,20 @@ public final class Directory implements StateMachine {
                 }
                 if (result != null) {
                     result.number(placement().version());
+                }
+            }
+            case DirectoryCommand.Revise(
+                    long id,
+                    String prefix,
+                    Map<String, String> read,
+                    Map<String, String> changes) -> {
+                if (!recentChanges.contains(id)
+                        && requireNonNull(committed).settingsUnder(prefix).equals(read)) {
+                    remember(id);
+                    adopt(committed.configured(changes));
+                }
+                if (result != null) {
+                    result.number(placement().version()).flag(recentChanges.contains(id));
                 }
             }
             case DirectoryCommand.Amend(Change change) -> {

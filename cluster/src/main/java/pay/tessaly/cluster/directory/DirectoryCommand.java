@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.Map;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -20,6 +22,15 @@ public sealed interface DirectoryCommand extends Encodable {
      */
     record Configure(long id, String name, String value) implements DirectoryCommand {}
 
+    /**
+     * Like {@link Configure}, for settings that were worked out from others. It takes effect only while those are as
+     * they were read. The answer is the current version, and whether this id has taken effect. Since V0_4.
+     *
+     * @param read all the settings whose names start with the prefix
+     */
+    record Revise(long id, String prefix, Map<String, String> read, Map<String, String> changes)
+            implements DirectoryCommand {}
+
     /** From the directory's own leader. It is ignored unless it was made from the current version. */
     record Amend(Change change) implements DirectoryCommand {}
 
@@ -35,7 +46,25 @@ public sealed interface DirectoryCommand extends Encodable {
             case Amend(Change change) -> change.write(out.number(2));
             case SetState(long id, String node, Member.State state) ->
                 out.number(3).number(id).text(node).choice(state);
+            case Revise(long id, String prefix, Map<String, String> read, Map<String, String> changes) -> {
+                write(read, out.number(4).number(id).text(prefix));
+                write(changes, out);
+            }
         }
+    }
+
+    private static void write(Map<String, String> settings, Encoder out) {
+        out.list(
+                new TreeMap<>(settings).entrySet(),
+                (each, to) -> to.text(each.getKey()).text(each.getValue()));
+    }
+
+    private static Map<String, String> readSettings(Decoder in) {
+        Map<String, String> settings = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            settings.put(in.text(), in.text());
+        }
+        return settings;
     }
 
     static DirectoryCommand read(Decoder in) {
@@ -45,6 +74,7 @@ public sealed interface DirectoryCommand extends Encodable {
             case 1 -> new Configure(in.number(), in.text(), in.text());
             case 2 -> new Amend(Change.read(in));
             case 3 -> new SetState(in.number(), in.text(), in.choice(Member.State.ALL));
+            case 4 -> new Revise(in.number(), in.text(), readSettings(in), readSettings(in));
             default -> throw MalformedException.unknown("directory command", tag);
         };
     }

@@ -69,9 +69,18 @@ public final class Placement implements Encodable {
 
     /** The next version, with a setting changed. An empty value removes it. */
     public Placement configured(String name, String value) {
+        return configured(Map.of(name, value));
+    }
+
+    public Placement configured(Map<String, String> changes) {
         Map<String, String> changed = new TreeMap<>(settings);
-        changed.compute(name, (_, _) -> value.isEmpty() ? null : value);
+        changes.forEach((name, value) -> changed.compute(name, (_, _) -> value.isEmpty() ? null : value));
         return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
+    }
+
+    /** The settings whose names start so. */
+    public Map<String, String> settingsUnder(String prefix) {
+        return settings.subMap(prefix, prefix + Character.MAX_VALUE);
     }
 
     /** The same version, with other shards and settings. */

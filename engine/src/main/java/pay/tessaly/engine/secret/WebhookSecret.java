@@ -29,6 +29,10 @@ public final class WebhookSecret {
         key = new SecretKeySpec(Base64.getDecoder().decode(written.substring(PREFIX.length())), "HmacSHA256");
     }
 
+    public String written() {
+        return PREFIX + Base64.getEncoder().encodeToString(key.getEncoded());
+    }
+
     public int bytes() {
         return key.getEncoded().length;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -42,6 +43,15 @@ class RetiredCallbackSecretTest {
         time.passMs(1000);
         assertThat(callBack("n0", RETIRED)).isEqualTo(401);
         assertThat(callBack("n0", PRESENT)).isEqualTo(204);
+    }
+
+    @Test
+    void isSavedForItsOverlapSinceTheVariableMayChange() {
+        rotate(3600);
+
+        String[] saved =
+                world.placement().orElseThrow().settings().get("webhook-secret").split(" ");
+        assertThat(new Seal(Client.ADMIN_KEY).open(saved[1])).isEqualTo(RETIRED);
     }
 
     @Test

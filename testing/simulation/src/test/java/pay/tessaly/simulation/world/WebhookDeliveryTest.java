@@ -83,6 +83,18 @@ class WebhookDeliveryTest {
     }
 
     @Test
+    void itMayGoBackToTheAddressThatWasGone() {
+        goAway();
+        sendTo("moved");
+        expectBothSales();
+        sendTo("hooks");
+        sell("c3");
+        time.passMs(3000);
+
+        assertThat(taken.getLast().at("/data/id").asString()).isEqualTo("c3");
+    }
+
+    @Test
     void theLagOutlastsItsLeaderAndFallsAsTheBacklogIsTaken() {
         status = 500;
         sell("c");

@@ -1,0 +1,114 @@
+package pay.tessaly.api;
+
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Sha256;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.http.Request;
+
+/**
+ * One request's changes to the directory. Each has an id that is the same for every copy of the request, so a copy that
+ * arrives late can't undo a later change. Each goes on once this node has it.
+ */
+public record DirectoryWrites(Exchange exchange) {
+    private static final String REQUEST_ID = "tpay-request-id";
+    private static final long POLL_MS = 5;
+    private static final int MAX_POLLS = 200;
+    private static final int MAX_REVISIONS = 20;
+
+    /** Changes one of {@link Placement#settings}. An empty value removes it. */
+    public void configure(String name, String value, Runnable then) {
+        write(
+                new DirectoryCommand.Configure(idFor(name), name, value),
+                answer -> await(answer.number(), MAX_POLLS, then));
+    }
+
+    /**
+     * Works changes out from the settings that start with a prefix, and does so again if those turn out to have changed.
+     * When it goes on, the changes may be those of another copy of the request, so answer from the settings.
+     *
+     * @param changes may throw a refusal
+     */
+    public void revise(String prefix, Function<Placement, Map<String, String>> changes, Runnable then) {
+        if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+            revise(idFor(prefix), prefix, changes, MAX_REVISIONS, then);
+        } else {
+            configureEach(changes.apply(exchange.placement()).entrySet().iterator(), then);
+        }
+    }
+
+    private void revise(
+            long id, String prefix, Function<Placement, Map<String, String>> changes, int triesLeft, Runnable then) {
+        if (triesLeft == 0) {
+            throw Problem.of(new Answer.Unknown());
+        }
+        Placement read = exchange.placement();
+        write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), changes.apply(read)), answer -> {
+            long version = answer.number();
+            await(version, MAX_POLLS, answer.flag() ? then : () -> revise(id, prefix, changes, triesLeft - 1, then));
+        });
+    }
+
+    private void configureEach(Iterator<Map.Entry<String, String>> changes, Runnable then) {
+        if (changes.hasNext()) {
+            Map.Entry<String, String> next = changes.next();
+            configure(next.getKey(), next.getValue(), () -> configureEach(changes, then));
+        } else {
+            then.run();
+        }
+    }
+
+    public void setState(String node, Member.State state, Runnable then) {
+        exchange.reactor()
+                .router()
+                .write(
+                        Shard.DIRECTORY_ID,
+                        new DirectoryCommand.SetState(idFor(node), node, state),
+                        ok -> !ok.body().text().isEmpty(),
+                        answer -> exchange.run(() -> {
+                            String obstacle = Exchange.body(answer).text();
+                            if (!obstacle.isEmpty()) {
+                                throw new Problem(409, "cannot_change_node", obstacle);
+                            }
+                            then.run();
+                        }));
+    }
+
+    /** All of the request counts, so a caller who uses one id for two requests loses neither. */
+    private long idFor(String subject) {
+        Request request = exchange.request();
+        String given = request.headers().get(REQUEST_ID);
+        if (given == null) {
+            return exchange.reactor().loop().random().nextLong();
+        }
+        Encoder all = new Encoder().text(given).text(request.method()).text(request.target());
+        all.bytes(request.body()).text(subject);
+        return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
+    }
+
+    private void write(DirectoryCommand command, Consumer<Decoder> then) {
+        exchange.reactor()
+                .router()
+                .write(Shard.DIRECTORY_ID, command, answer -> exchange.run(() -> then.accept(Exchange.body(answer))));
+    }
+
+    private void await(long version, int pollsLeft, Runnable then) {
+        if (exchange.placement().version() >= version) {
+            then.run();
+        } else if (pollsLeft == 0) {
+            throw Problem.of(new Answer.Unknown());
+        } else {
+            exchange.reactor().loop().schedule(POLL_MS, () -> exchange.run(() -> await(version, pollsLeft - 1, then)));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Copies of one change to the cluster that arrive late, and different changes that arrive together. */
+class LateCopiesTest {
+    private static final String HOOK = "PUT /v1/webhooks/w {'url':'http://shop/a'}";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(4, 2).withShards(1, 1));
+
+    @BeforeEach
+    void found() {
+        world.found();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            POST /v1/intake/payouts/resume              | POST /v1/intake/payouts/pause
+            POST /v1/intake/checkouts/pause             | POST /v1/intake/checkouts/resume
+            PUT /v1/webhooks/w {'url':'http://shop/a'}  | DELETE /v1/webhooks/w
+            PUT /v1/webhooks/w {'url':'http://shop/a'}  | PUT /v1/webhooks/w {'url':'http://shop/b'}
+            DELETE /v1/webhooks/w                       | PUT /v1/webhooks/w {'url':'http://shop/b'}
+            PUT /v1/cluster/nodes/n3/drain              | DELETE /v1/cluster/nodes/n3/drain
+            DELETE /v1/cluster/nodes/n3/drain           | PUT /v1/cluster/nodes/n3/drain
+            DELETE /v1/cluster/leader-zone              | PUT /v1/cluster/leader-zone {'zone':'zone0'}
+            DELETE /v1/cluster/checkout-shards          | PUT /v1/cluster/checkout-shards {'count':1}
+            PUT /v1/gateway/webhook-secret {'secret':'whsec_AAAAAAAA'} | PUT /v1/gateway/webhook-secret {'secret':'whsec_BBBBBBBB'}
+            """)
+    void aCopyThatTheNetworkHeldUpUndoesNoLaterCall(String first, String later) {
+        assertThat(answer(send("n0", first, "one")).status()).isEqualTo(200);
+        assertThat(answer(send("n0", later, "two")).status()).isEqualTo(200);
+        time.passMs(20_000);
+        Placement before = placement();
+
+        answer(send("n1", first, "one"));
+        time.passMs(2000);
+
+        assertThat(placement().settings()).isEqualTo(before.settings());
+        assertThat(placement().member("n3")).isEqualTo(before.member("n3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            POST /v1/intake/payouts/resume
+            PUT /v1/payout-runs/r {'currency':'USD'}
+            PUT /v1/checkouts/c/full-refunds/r {}
+            """)
+    void aNodeThatWakesRefusesTheWritesThatWaitedForIt(String call) {
+        Runnable thaw = world.machine("n1").freeze();
+        List<Response> answers = send("n1", call, "");
+        time.passMs(5000);
+        thaw.run();
+
+        assertThat(answer(answers).status()).isEqualTo(503);
+        time.passMs(3000);
+        assertThat(answer(send("n1", call, "")).status()).isLessThan(500);
+    }
+
+    @Test
+    void twoCallsThatAddOneWebhookAreGivenItsOneSecret() {
+        List<Response> one = send("n0", HOOK, "");
+        List<Response> other = send("n1", HOOK, "");
+
+        JsonNode first = json(answer(one));
+        assertThat(json(answer(other))).isEqualTo(first);
+        assertThat(json(answer(send("n2", HOOK, "")))).isEqualTo(first);
+    }
+
+    @Test
+    void aRepeatIsAnsweredWithTheSecretThatIsSaved() {
+        JsonNode first = json(answer(send("n0", HOOK, "one")));
+
+        assertThat(json(answer(send("n1", HOOK, "one")))).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"one, read-only", "two, finance"})
+    void twoCallsThatRaceForANameMakeOneKey(String otherId, String otherScope) {
+        List<Response> one = send("n0", "POST /v1/keys {'name':'job','scope':'read-only'}", "one");
+        List<Response> other = send("n1", "POST /v1/keys {'name':'job','scope':'" + otherScope + "'}", otherId);
+
+        assertThat(List.of(answer(one).status(), answer(other).status())).containsExactlyInAnyOrder(200, 409);
+        time.passMs(2000);
+        assertThat(world.client().get("/v1/keys").get("keys")).hasSize(1);
+    }
+
+    private Placement placement() {
+        return world.placement().orElseThrow();
+    }
+
+    /** @param call a method, a target and perhaps a body */
+    private List<Response> send(String node, String call, String id) {
+        String[] words = call.replace('\'', '"').split(" ", 3);
+        String key = "Bearer " + Client.ADMIN_KEY;
+        Headers headers = id.isEmpty()
+                ? Headers.of("authorization", key)
+                : Headers.of("authorization", key, "tpay-request-id", id);
+        List<Response> answers = new ArrayList<>();
+        byte[] body = (words.length > 2 ? words[2] : "").getBytes(UTF_8);
+        world.machine(node).handle(new Request(words[0], words[1], headers, body), answers::add);
+        return answers;
+    }
+
+    private Response answer(List<Response> answers) {
+        time.passUntil(() -> !answers.isEmpty(), 10_000);
+        return answers.getFirst();
+    }
+
+    private static JsonNode json(Response answer) {
+        assertThat(answer.status()).isEqualTo(200);
+        return JsonMapper.shared().readTree(answer.body());
+    }
+}
