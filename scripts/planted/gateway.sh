@@ -22,7 +22,7 @@ plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(wr
   'return wal.isDurable(walPosition);' 'return true;'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
-plant replay-forgotten-key faults gateway/CallSafety ' || nowMs >= replayUntilMs' ''
+plant replay-forgotten-key faults gateway/CallSafety ' && nowMs < replayUntilMs' ''
 plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections gateway/CallSafety 'lastSentMs + profile.inFlightMs() + lagMs()' lastSentMs
 plant adopt-any-amount early-resend gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
@@ -32,11 +32,11 @@ plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
-plant trust-search-lag broken-bounds gateway/CallSafety 'else if (needsLongProof())' 'else if (false)' 'canaries.due(ref, nowMs)' null
+plant trust-search-lag broken-bounds gateway/CallSafety 'else if (needsLongProof())' 'else if (false)' 'mayHaveRun() && !failedByOperator' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
-plant forget-first-reversal broken-bounds gateway/InFlightCall 'made.succeeded() ? made' 'false ? made'
+plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.succeeded()' 'made && false'
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - passedMs' 0
@@ -45,5 +45,5 @@ plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
 plant forget-never-sent early-resend gateway/CallSafety '!note.neverSent()' true
 plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
-plant no-canary stuck-calls gateway/CallSafety 'canaries.due(ref, nowMs)' null
-plant fail-while-unanswered stuck-calls gateway/CallSafety 'copyUnanswered || origin != Origin.NOBODY' false
+plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !failedByOperator' false
+plant fail-while-unanswered stuck-calls gateway/CallSafety 'if (mayHaveRun() && (' 'if (false && ('

@@ -22,6 +22,7 @@ import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.CallTimeouts;
@@ -34,6 +35,7 @@ import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.recovery.Standby;
@@ -81,14 +83,7 @@ public final class Server {
         feedSorter = host.workers().get();
         gatewayCapacity = new GatewayCapacity(host.loops().getFirst().nowMs());
         meters = new NodeMeters(host);
-        node = new Node(
-                config.node(),
-                host,
-                ShardKinds.SPLITTABLE,
-                (reactor, shard, archive) -> StateMachines.create(
-                        new ShardContext(reactor, shard, archive, schedulerOf(reactor)),
-                        verifying,
-                        books -> extensions(reactor, shard, archive, books)));
+        node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine);
         watch = config.node().clusterSettings() instanceof GatewaySettings clusterSettings
                 ? new GatewayWatch(clusterSettings, node.reactors().getFirst(), endpoints.apply(0), config.gatewayKey())
                         .start()
@@ -105,6 +100,14 @@ public final class Server {
                 new ResentTransfers(reactor -> schedulerOf(reactor).gateway()),
                 sandbox);
         api = new Api(node, config.adminKey(), routes);
+    }
+
+    private StateMachine stateMachine(Reactor reactor, Shard shard, Archive archive) {
+        var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
+        return StateMachines.create(
+                new ShardContext(reactor, shard, archive, schedulerOf(reactor), feed),
+                verifying,
+                books -> extensions(reactor, shard, archive, books, feed));
     }
 
     /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
@@ -129,7 +132,8 @@ public final class Server {
     }
 
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
-    private List<StateMachineExtension> extensions(Reactor reactor, Shard shard, Archive archive, Books books) {
+    private List<StateMachineExtension> extensions(
+            Reactor reactor, Shard shard, Archive archive, Books books, ShardFeed feed) {
         List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsAt(endpointsOf(reactor)));
         List<StateMachineExtension> extensions = new ArrayList<>(List.of(
                 new ReconcileExtension(
@@ -138,6 +142,7 @@ public final class Server {
                         archive,
                         new Reconciliation(shard.id(), archive, books),
                         settlements,
+                        feed,
                         feedSorter,
                         meters.of(reactor)),
                 new EventsExtension(

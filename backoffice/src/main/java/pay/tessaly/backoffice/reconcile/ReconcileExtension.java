@@ -14,6 +14,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
@@ -23,6 +24,7 @@ import pay.tessaly.money.saga.Reply;
  * Reconciliation on one replica of a shard.
  *
  * @param feeds one for each gateway
+ * @param shardFeed gets what is read of them while the replica leads
  * @param sorter parses their pages, off the reactor
  */
 public record ReconcileExtension(
@@ -31,6 +33,7 @@ public record ReconcileExtension(
         Archive archive,
         Reconciliation state,
         List<Settlements> feeds,
+        ShardFeed shardFeed,
         Executor sorter,
         Meters meters)
         implements StateMachineExtension {

@@ -44,6 +44,8 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Reactor reactor;
     private final Leader leader;
     private final Matching matching;
+    private final FeedWitness witness;
+    private final Runnable stopWitnessing;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
     private final Map<Integer, FeedSource> sources = new HashMap<>();
     private final Map<Integer, FeedRelay> relays = new TreeMap<>();
@@ -67,13 +69,11 @@ final class Reconciler implements StateMachineExtension.Duty {
         reactor = extension.reactor();
         startedMs = reactor.loop().nowMs();
         proposedAdvances = state.advances();
+        var references = new References(reactor.view().placement().clusterName());
         matching = new Matching(
-                extension.archive(),
-                state,
-                new References(reactor.view().placement().clusterName()),
-                extension.feeds().size(),
-                this::propose,
-                startedMs);
+                extension.archive(), state, references, extension.feeds().size(), this::propose, startedMs);
+        witness = new FeedWitness(matching, extension.feeds(), references);
+        stopWitnessing = extension.shardFeed().attach(witness);
         stopMeasuring = extension.meters().watch(this::measure);
         for (int gateway = 0; gateway < extension.feeds().size(); gateway++) {
             int number = gateway;
@@ -175,7 +175,9 @@ final class Reconciler implements StateMachineExtension.Duty {
             cursor.dueMs = nowMs + FeedSource.pauseMs(batch, cursor.fetchedSeq);
             if (batch != null && !ended) {
                 cursor.problem = batch.problem();
-                matching.take(cursor, batch.sliceOf(self), askedMs, nowMs);
+                FeedSlice slice = batch.sliceOf(self);
+                matching.take(cursor, slice, askedMs, nowMs);
+                witness.taken(slice.rows(), nowMs);
             }
         };
         // A relay gets its own rows with its subtree's.
@@ -340,5 +342,6 @@ final class Reconciler implements StateMachineExtension.Duty {
     public void end() {
         ended = true;
         stopMeasuring.run();
+        stopWitnessing.run();
     }
 }

@@ -44,7 +44,8 @@ public final class CallDispatcher {
     private final ObjectOpenHashSet<InFlightCall> open = new ObjectOpenHashSet<>();
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
-    private final SearchCanary canary;
+    private final ShardFeed feed;
+    private final SearchCanary canaries;
     private final Briefings briefings;
     private final LongProofs longProofs;
     private final Supplier<FeatureLevel> level;
@@ -60,6 +61,7 @@ public final class CallDispatcher {
 
     public CallDispatcher(
             GatewayScheduler scheduler,
+            ShardFeed feed,
             Loop loop,
             Leader leader,
             Supplier<FeatureLevel> level,
@@ -68,7 +70,8 @@ public final class CallDispatcher {
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         briefings = new Briefings(this, leader);
-        canary = new SearchCanary(scheduler.gateway());
+        this.feed = feed;
+        canaries = new SearchCanary(scheduler.gateway());
         longProofs = new LongProofs(spoiled, sagas, level, leader, loop);
         this.level = level;
         this.scheduler = scheduler;
@@ -230,7 +233,7 @@ public final class CallDispatcher {
             return;
         }
         if (inFlightCall.isOwn(outcome.operation(), fingerprint)) {
-            report(inFlightCall, outcome);
+            inFlightCall.decide(outcome);
         } else {
             scheduler.meters().mismatchedCallback(outcome.ref());
         }
@@ -304,8 +307,16 @@ public final class CallDispatcher {
         return longProofs;
     }
 
-    SearchCanary canary() {
-        return canary;
+    SearchCanary canaries() {
+        return canaries;
+    }
+
+    public ShardFeed feed() {
+        return feed;
+    }
+
+    public AbsenceProof absenceProof(OperationRef ref) {
+        return new AbsenceProof(this, ref);
     }
 
     Pauses pauses() {

@@ -3,7 +3,6 @@ package pay.tessaly.engine.gateway;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
-import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
@@ -16,8 +15,9 @@ import pay.tessaly.money.saga.Outcome;
  * arrives. "Shortly" is a few seconds whatever the gateway promises, since keys are dropped early in outages.
  *
  * <p><b>A new key, or a decline that the gateway never gave,</b> needs proof. Sending stops; every copy that may still
- * run is outwaited; and then a look-up finds nothing. If that look-up is a search, the search must first have shown a
- * recent operation that is known to exist. An authorization gets a new key only after the gateway's own 500.
+ * run is outwaited; and then a look-up finds nothing. An authorization gets a new key only after the gateway's own 500.
+ *
+ * <p>For both, an empty search counts only as far as its {@link AbsenceProof} vouches for it.
  *
  * <p>A second hold is voided, a second void does nothing, and a capture's look-up doesn't lag. Refunds, reversals and
  * payouts have none of these nets. So they also outwait a search that is far behind, and once a copy of theirs has gone
@@ -42,14 +42,17 @@ final class CallSafety {
         LOST_CLUSTER
     }
 
-    private final GatewayProfile profile;
     private final Origin origin;
     private final OperationRef.Kind kind;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long keyKeptUntilMs;
 
+    /** The weakest that has been in force since the call was taken on. */
+    private GatewayProfile profile;
+
     private long replayUntilMs = Long.MIN_VALUE;
+    private boolean replaysOnce;
     private long lastSentMs;
     private boolean copySent;
     private boolean earlierLeaderMayHaveSent;
@@ -65,8 +68,10 @@ final class CallSafety {
     /** A look-up that starts at this time or later, and finds nothing, is that proof. */
     private long provableAtMs = NEVER;
 
-    private boolean canaryChosen;
-    private @Nullable GatewayCall canary;
+    /** No copy can have made an operation, so its ending rests on no promise of the gateway's. */
+    private boolean madeNothing;
+
+    private boolean barred;
     private boolean failedByOperator;
     private Doubt doubt = Doubt.NONE;
 
@@ -91,17 +96,43 @@ final class CallSafety {
         return this;
     }
 
-    /** The gateway declines every copy from now on, so none is sent or outwaited. */
+    /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */
+    void goBy(GatewayProfile inForce) {
+        GatewayProfile before = profile;
+        boolean neededSearch = before.needsSearch(kind);
+        profile = before.and(inForce);
+        if (profile.equals(before)) {
+            return;
+        }
+        replayUntilMs = Long.MIN_VALUE;
+        if (provableAtMs != NEVER) {
+            provableAtMs += profile.untilVisibleMs() - before.untilVisibleMs();
+            provableAtMs += neededSearch == profile.needsSearch(kind) ? 0 : searchMarginMs();
+        }
+    }
+
+    /**
+     * The gateway declines every copy from now on, so none is sent or outwaited. But where no wait can prove that an earlier one made
+     * nothing, a copy is sent as usual: its key answers with that operation, or with a decline.
+     */
     void bar(long nowMs) {
-        ending = Outcome.Result.DECLINED;
-        provableAtMs = nowMs + lagMs();
+        if (profile.promisesBounds() || !profile.needsSearch(kind)) {
+            barred = true;
+            ending = Outcome.Result.DECLINED;
+            provableAtMs = nowMs + searchMarginMs();
+        }
+    }
+
+    boolean maySend(long nowMs) {
+        return ending == null && nowMs < replayUntilMs;
     }
 
     /** Whether a copy may be sent now. If so, it counts as sent. */
     boolean trySend(long nowMs) {
-        if (ending != null || nowMs >= replayUntilMs) {
+        if (!maySend(nowMs)) {
             return false;
         }
+        replayUntilMs = replaysOnce ? Long.MIN_VALUE : replayUntilMs;
         lastSentMs = nowMs;
         copySent = true;
         mayHaveRunTwice |= copyUnanswered;
@@ -116,8 +147,8 @@ final class CallSafety {
     /** What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. */
     Briefing.@Nullable Note note(OperationRef ref, long nowMs) {
         boolean neverSent = origin != Origin.NOBODY && !copySent && !earlierLeaderMayHaveSent;
-        if (provableAtMs != NEVER && !failedByOperator && canary == null) {
-            return new Briefing.Note(ref, neverSent, ending, Math.max(0, provableAtMs - nowMs));
+        if (provableAtMs != NEVER && !failedByOperator && doubt != Doubt.SEARCH_BEHIND) {
+            return new Briefing.Note(ref, neverSent || madeNothing, ending, Math.max(0, provableAtMs - nowMs));
         }
         return neverSent ? new Briefing.Note(ref, true, null, 0) : null;
     }
@@ -130,6 +161,7 @@ final class CallSafety {
         earlierLeaderMayHaveSent &= !note.neverSent();
         if (note.ending() != null) {
             long resumedMs = provableAtMs;
+            madeNothing = note.neverSent() && note.ending() == Outcome.Result.DECLINED && !barred;
             stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
             provableAtMs = Math.min(provableAtMs, resumedMs);
         }
@@ -162,25 +194,28 @@ final class CallSafety {
         }
     }
 
-    /** A call that must be found by a search before this one is looked up, or null. */
-    @Nullable
-    GatewayCall canary(SearchCanary canaries, OperationRef ref, long nowMs) {
-        if (!canaryChosen && nowMs >= provableAtMs && profile.needsSearch(kind)) {
-            canaryChosen = true;
-            canary = canaries.due(ref, nowMs);
+    /** Whether a canary must be searched for before the next look-up. */
+    boolean awaitsCanary(AbsenceProof proof, long nowMs) {
+        if (!needsWitness()) {
+            return false;
         }
-        return failedByOperator ? null : canary;
+        return ending == null
+                ? proof.awaitsCanary(lastSentMs, nowMs - MAX_REPLAY_WINDOW_MS / 2)
+                : proof.awaitsCanary(provableAtMs, madeByMs());
     }
 
-    /** Returns whether the search has shown the canary. */
-    boolean onCanary(GatewayResult gatewayResult) {
-        if (gatewayResult.isOperation()) {
-            canary = null;
-            doubt = Doubt.NO_OUTCOME;
-        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
-            doubt = Doubt.SEARCH_BEHIND;
-        }
-        return canary == null;
+    private boolean needsWitness() {
+        return mayHaveRun() && !failedByOperator && (ending != null || isIrreversible());
+    }
+
+    /** No copy runs after this. */
+    private long madeByMs() {
+        return provableAtMs - SLACK_MS - lagMs();
+    }
+
+    /** The settlement feed has the reference, and a look-up hasn't shown it. */
+    void onSettledUnseen() {
+        raise(Doubt.SEARCH_BEHIND);
     }
 
     /** Takes an answer to a copy that shows no operation. */
@@ -225,19 +260,26 @@ final class CallSafety {
         if (lastSentMs - firstRejectedMs < REJECTED_FOR_GOOD_MS) {
             return;
         }
-        if ((copyUnanswered || origin != Origin.NOBODY) && (isIrreversible() || !profile.promisesBounds())) {
+        if (mayHaveRun() && (isIrreversible() || !profile.promisesBounds())) {
             raise(Doubt.UNPROVABLE);
         } else {
+            madeNothing = !mayHaveRun();
             stopSending(Outcome.Result.DECLINED, outwaitedMs());
         }
     }
 
-    /** Takes a look-up's answer that shows no operation. Returns the call's outcome if that is now proved. */
-    Outcome.@Nullable Result onLookedUp(GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs) {
+    /**
+     * Takes a look-up's answer that shows no operation. Returns the call's outcome if that is now proved.
+     *
+     * @param vouchedMs see {@link AbsenceProof#vouchedMs}
+     */
+    Outcome.@Nullable Result onLookedUp(
+            GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs, long vouchedMs) {
         boolean absent = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
         if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN && !copyUnanswered && !earlierLeaderMayHaveSent) {
             // No copy of this call can have made that operation, so it is of an earlier use of the id.
             absent = true;
+            madeNothing = true;
             if (ending == null) {
                 stopSending(Outcome.Result.DECLINED, outwaitedMs());
             }
@@ -247,13 +289,52 @@ final class CallSafety {
         } else if (!absent && !(gatewayResult instanceof GatewayResult.Throttled)) {
             raise(Doubt.NO_OUTCOME);
         }
-        if (absent && ending == null) {
-            replayUntilMs = Math.min(askedMs + replayWindowMs, nowMs + MAX_REPLAY_WINDOW_MS);
+        if (failedByOperator) {
+            return gatewayResult.isAnswer() && askedMs >= provableAtMs ? ending : null;
         }
-        return (absent || failedByOperator) && askedMs >= provableAtMs ? ending : null;
+        long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
+        if (absent && ending == null) {
+            allowReplay(askedMs, nowMs, replayWindowMs, knownMs);
+        }
+        return absent && askedMs >= provableAtMs && isProved(knownMs) ? ending : null;
     }
 
-    /** An operator's word stands in for proof. Copies are still outwaited, and an operation that shows up still counts. */
+    /**
+     * Where keys are kept too briefly for that, one copy may still go once no other can be under way, since it is then as good as the first.
+     *
+     * @param knownMs nothing was made until then
+     */
+    private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long knownMs) {
+        if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
+            return;
+        }
+        replayUntilMs = Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS);
+        replaysOnce = replayUntilMs <= nowMs;
+        if (replaysOnce && (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded()))) {
+            replayUntilMs = knownMs + MAX_REPLAY_WINDOW_MS;
+        }
+    }
+
+    private boolean isProved(long knownMs) {
+        boolean needsNoBounds = madeNothing || (barred && !profile.needsSearch(kind));
+        return (needsNoBounds || isBounded()) && isVouched(knownMs >= madeByMs());
+    }
+
+    private boolean isBounded() {
+        raise(profile.promisesBounds() ? Doubt.NONE : Doubt.UNPROVABLE);
+        return profile.promisesBounds();
+    }
+
+    private boolean isVouched(boolean vouched) {
+        if (!vouched) {
+            raise(Doubt.SEARCH_BEHIND);
+        } else if (doubt == Doubt.SEARCH_BEHIND) {
+            doubt = Doubt.NO_OUTCOME;
+        }
+        return vouched;
+    }
+
+    /** An operator's word stands in for proof. Copies are still outwaited, a look-up must still be answered, and an operation that shows up still counts. */
     void failByOperator() {
         failedByOperator = true;
         stopSending(Outcome.Result.DECLINED, outwaitedMs());
@@ -262,10 +343,6 @@ final class CallSafety {
     /** A pause ends when a look-up can first be proof. */
     long shortenForProof(long pauseMs, long nowMs) {
         return provableAtMs > nowMs && provableAtMs < nowMs + pauseMs ? provableAtMs - nowMs : pauseMs;
-    }
-
-    boolean hasStoppedSending() {
-        return ending != null;
     }
 
     /** Why the call is still open, as far as that is more than having to wait its turn. */
@@ -291,12 +368,24 @@ final class CallSafety {
         return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
     }
 
+    private long searchMarginMs() {
+        return profile.needsSearch(kind) ? Math.max(lagMs(), GatewayProfile.TOLERATED_SEARCH_LAG_MS) : 0;
+    }
+
+    private boolean mayHaveRun() {
+        return !madeNothing && (copyUnanswered || origin != Origin.NOBODY);
+    }
+
     private boolean needsLongProof() {
         return isIrreversible() && !cannotSucceedTwice;
     }
 
     /** Whether a second operation would move money, and only a search can rule the first out. */
     private boolean isIrreversible() {
-        return kind != OperationRef.Kind.AUTHORIZATION && kind != OperationRef.Kind.VOID && profile.needsSearch(kind);
+        return movesMoney(kind) && profile.needsSearch(kind);
+    }
+
+    static boolean movesMoney(OperationRef.Kind kind) {
+        return kind != OperationRef.Kind.AUTHORIZATION && kind != OperationRef.Kind.VOID;
     }
 }

@@ -56,6 +56,11 @@ public sealed interface GatewayResult {
         return this instanceof Decided || this instanceof Pending;
     }
 
+    /** Whether the gateway has dealt with the request. */
+    default boolean isAnswer() {
+        return result() != Meters.CallResult.NO_ANSWER && !(this instanceof Throttled);
+    }
+
     default Meters.CallResult result() {
         return switch (this) {
             case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;

@@ -43,7 +43,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private @Nullable CallSafety safety;
 
     /** A reversal's decline, which is reported after one more search. */
-    private GatewayResult.@Nullable Decided decline;
+    private @Nullable Outcome decline;
+
+    private @Nullable AbsenceProof absence;
+
+    /** An operation that the settlement feed has under its reference, which the next request reads. */
+    private @Nullable String settled;
 
     private @Nullable String pending;
     private int pendingAnswers;
@@ -88,7 +93,15 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             safety = newSafety(requests == 0 ? dispatcher.loop().nowMs() : askedMs, 0, CallSafety.Origin.NOBODY)
                     .firstUsed();
         }
+        safety.goBy(dispatcher.scheduler().gateway().profile());
         return safety;
+    }
+
+    private AbsenceProof absence() {
+        if (absence == null) {
+            absence = dispatcher.absenceProof(ref());
+        }
+        return absence;
     }
 
     private long ageMs(GatewayCall call) {
@@ -166,16 +179,20 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call, pending, this);
-        } else if (safety == null || safety.trySend(askedMs)) {
+        } else if (settled != null) {
+            activity = Activity.POLLING;
+            String operation = settled;
+            settled = null;
+            gateway.read(call, operation, this);
+        } else if (safety == null || safety().trySend(askedMs)) {
             activity = Activity.SENDING;
             gateway.send(call, this);
         } else {
             activity = Activity.SEARCHING;
-            GatewayCall canary = safety.canary(dispatcher.canary(), call.ref(), askedMs);
-            if (canary == null) {
-                gateway.lookUp(call, this);
+            if (safety.awaitsCanary(absence(), askedMs)) {
+                absence().searchCanary(this::onCanary);
             } else {
-                gateway.search(canary, this::onCanary);
+                gateway.lookUp(call, this);
             }
         }
         return true;
@@ -188,7 +205,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private void onCanary(GatewayResult gatewayResult) {
         dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
-        if (safety().onCanary(gatewayResult)) {
+        if (gatewayResult.isOperation() || gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
             startAfter(0);
         } else {
             retry(0);
@@ -213,18 +230,31 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     private void onDecided(GatewayResult.Decided decided, Activity answered) {
-        if (decided.succeeded() && dispatcher.canary().wantsSample(askedMs)) {
-            dispatcher.canary().add(call(), dispatcher.loop().nowMs());
+        SearchCanary canaries = dispatcher.canaries();
+        if (decided.succeeded() && canaries.wantsSample(askedMs)) {
+            canaries.add(
+                    ref(),
+                    safety == null && pending == null ? askedMs : ShardFeed.NEVER,
+                    dispatcher.loop().nowMs());
         }
-        if (!decided.succeeded() && kind == OperationRef.Kind.REVERSAL) {
-            decline = decided;
+        // The gateway declines a copy for its hold's void, which says nothing of the leg.
+        boolean wasBarred = !decided.succeeded() && answered == Activity.SENDING && call().isBarred();
+        Outcome outcome = wasBarred ? new Outcome(ref(), Outcome.Result.DECLINED, "") : decided.toOutcome(ref());
+        decide(outcome);
+        if (outcome.equals(decline)) {
             startAfter(0);
+        } else if (answered == Activity.SENDING && decided.succeeded() && isFirstHold(outcome)) {
+            dispatcher.firstHold(this, decided.operation());
+        }
+    }
+
+    /** Takes the gateway's decision, however it was heard: in an answer, by a callback or through an operator. */
+    void decide(Outcome outcome) {
+        if (kind == OperationRef.Kind.REVERSAL && outcome.result() == Outcome.Result.DECLINED) {
+            decline = outcome;
+            hurry();
         } else {
-            Outcome outcome = decided.toOutcome(ref());
             dispatcher.report(this, outcome);
-            if (answered == Activity.SENDING && decided.succeeded() && isFirstHold(outcome)) {
-                dispatcher.firstHold(this, decided.operation());
-            }
         }
     }
 
@@ -237,7 +267,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
      * If an attempt gave the money back unseen, every later one is declined. So each decline searches for one attempt so
      * far: the 1st, the 1st and 2nd, the 1st to 4th and so on, which comes back to each for as long as it takes.
      */
-    private void searchForEarlierReversal(GatewayCall call, GatewayResult.Decided declined) {
+    private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
         OperationRef ref = call.ref();
         int attempt = ref.attempt() - Integer.highestOneBit(ref.attempt()) + 1;
         var earlier = new GatewayCall(
@@ -250,9 +280,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         dispatcher.scheduler().gateway().search(earlier, gatewayResult -> {
             dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
-            GatewayResult.Decided found =
-                    gatewayResult instanceof GatewayResult.Decided made && made.succeeded() ? made : declined;
-            dispatcher.report(this, found.toOutcome(ref));
+            dispatcher.report(
+                    this,
+                    gatewayResult instanceof GatewayResult.Decided made && made.succeeded()
+                            ? made.toOutcome(ref)
+                            : declined);
         });
     }
 
@@ -267,11 +299,15 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (answered == Activity.SENDING) {
             onSent(gatewayResult, nowMs);
         } else if (answered == Activity.SEARCHING) {
+            if (findsInFeed(gatewayResult)) {
+                return;
+            }
             Outcome.Result proved = safety().onLookedUp(
                             gatewayResult,
                             askedMs,
                             nowMs,
-                            dispatcher.scheduler().safeWindowMs());
+                            dispatcher.scheduler().safeWindowMs(),
+                            absence().vouchedMs());
             if (proved != null) {
                 dispatcher.report(this, new Outcome(ref(), proved, ""));
                 return;
@@ -279,7 +315,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
-        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && !safety().hasStoppedSending()) {
+        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && safety().maySend(nowMs)) {
             pendingAnswers = pending == null ? 0 : pendingAnswers;
             activity = Activity.QUEUED;
             dispatcher.scheduler().enqueueAfterLookUp(this);
@@ -287,6 +323,20 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             markUnknown();
             retry(0);
         }
+    }
+
+    /** Whatever has other terms is the look-up's to judge. */
+    private boolean findsInFeed(GatewayResult lookedUp) {
+        if (lookedUp != GatewayResult.Nothing.REFERENCE_TAKEN
+                && CallSafety.movesMoney(kind)
+                && dispatcher.scheduler().gateway().profile().needsSearch(kind)) {
+            settled = absence().settledOperation();
+        }
+        if (settled != null) {
+            safety().onSettledUnseen();
+            startAfter(lookedUp.isAnswer() ? 0 : FIRST_PAUSE_MS);
+        }
+        return settled != null;
     }
 
     private void onSent(GatewayResult gatewayResult, long nowMs) {
@@ -344,6 +394,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private void onPending(String operation) {
         pending = operation;
         if (over) {
+            return;
+        }
+        if (decline != null) {
+            startAfter(0);
             return;
         }
         if (pendingAnswers++ > 0) {

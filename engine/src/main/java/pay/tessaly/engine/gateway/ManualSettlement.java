@@ -81,7 +81,7 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
         } else {
             dispatcher.scheduler().gateway().read(inFlightCall.call(), operation, gatewayResult -> {
                 if (gatewayResult instanceof GatewayResult.Decided decided) {
-                    dispatcher.report(inFlightCall, decided.toOutcome(open));
+                    inFlightCall.decide(decided.toOutcome(open));
                 }
                 then.accept(
                         switch (gatewayResult) {

@@ -58,6 +58,7 @@ public abstract class SagaLeader implements LeaderRole {
         watches = new Watches(reactor.loop(), sagas, this::findEarly);
         dispatcher = new CallDispatcher(
                 context.scheduler(),
+                context.feed(),
                 reactor.loop(),
                 leader,
                 sagas::level,

@@ -29,7 +29,7 @@ class CallSafetyTest {
                 safety.onSent(laterAnswers, nowMs);
                 continue;
             }
-            Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS);
+            Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS, nowMs);
             if (result != null) {
                 return result + " " + nowMs / 1000;
             }
@@ -77,9 +77,9 @@ class CallSafetyTest {
         CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
         assertThat(safety.trySend(9000)).isTrue();
         assertThat(safety.trySend(10_000)).isFalse();
-        safety.onLookedUp(NO_ANSWER, 10_000, 15_000, WINDOW_MS);
+        safety.onLookedUp(NO_ANSWER, 10_000, 15_000, WINDOW_MS, 15_000);
         assertThat(safety.trySend(15_000)).isFalse();
-        safety.onLookedUp(NOT_FOUND, 16_000, 17_000, WINDOW_MS);
+        safety.onLookedUp(NOT_FOUND, 16_000, 17_000, WINDOW_MS, 17_000);
         assertThat(safety.trySend(26_000)).isTrue();
         assertThat(safety.trySend(27_000)).isFalse();
     }
@@ -88,11 +88,11 @@ class CallSafetyTest {
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
         CallSafety inherited = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.EARLIER_LEADER);
         CallSafety restored = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.LOST_CLUSTER);
-        assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS))
+        assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS, 60_000))
                 .isNull();
         assertThat(inherited.trySend(60_000)).isFalse();
         assertThat(inherited.doubt()).isEqualTo(Doubt.MISMATCH);
-        assertThat(restored.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS))
+        assertThat(restored.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS, 60_000))
                 .isEqualTo(Outcome.Result.DECLINED);
     }
 }

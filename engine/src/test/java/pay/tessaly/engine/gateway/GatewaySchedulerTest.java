@@ -66,7 +66,14 @@ class GatewaySchedulerTest {
         var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"), timeouts);
         var scheduler = new GatewayScheduler(loop, gateway, capacity, timeouts, () -> 86_400_000, new Meters(loop));
         var dispatcher = new CallDispatcher(
-                scheduler, loop, new SureLeader(), () -> FeatureLevel.LATEST, new SpoiledKeys(), _ -> null, _ -> {});
+                scheduler,
+                new ShardFeed(new References("test")),
+                loop,
+                new SureLeader(),
+                () -> FeatureLevel.LATEST,
+                new SpoiledKeys(),
+                _ -> null,
+                _ -> {});
         for (int i = 0; i < 1000; i++) {
             dispatcher.start(new GatewayCall(
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Request;
@@ -36,6 +37,12 @@ public final class Fence implements Scenario {
         }
         String kind = reference.group(1).equals("p") ? ShardKinds.LEDGER : ShardKinds.CHECKOUT;
         int shard = owners.of(caller.node().view().placement(), kind, reference.group(2));
+        if (!leads(caller, shard) && !isCanary(caller, request)) {
+            world.time().fail(caller + " called the gateway for shard " + shard + " after it was deposed", null);
+        }
+    }
+
+    private boolean leads(Machine caller, int shard) {
         for (Machine machine : world.machines()) {
             Inspection replica = machine.inspect(shard);
             if (replica != null && replica.leading()) {
@@ -43,8 +50,16 @@ public final class Fence implements Scenario {
             }
         }
         Inspection own = caller.node().inspect(shard);
-        if (own == null || !own.leading() || own.term() < latestTermLed.getOrDefault(shard, 0)) {
-            world.time().fail(caller + " called the gateway for shard " + shard + " after it was deposed", null);
-        }
+        return own != null && own.leading() && own.term() >= latestTermLed.getOrDefault(shard, 0);
+    }
+
+    /** The leader of any shard may test the search with an operation that is in the settlement feed. */
+    private boolean isCanary(Machine caller, Request request) {
+        return request.method().equals("GET")
+                && caller.node().view().placement().shards().stream()
+                        .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID && leads(caller, shard.id()))
+                && world.gateway()
+                        .hasServedRow(
+                                request.target().substring(request.target().indexOf('=') + 1));
     }
 }

@@ -68,8 +68,10 @@ public final class StuckCalls implements Scenario {
         expect("lost", "failed");
     }
 
+    /** The feed would show it, so that is out of order too. */
     private void bookWhatTheSearchMisses() {
         world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": 3600000}");
+        reject(request -> request.target().startsWith("/v1/settlements"));
         payOutIn("canary", "\"async\": 0");
         payOutIn("hidden", "\"error_500_after\": 1");
         world.time().passMs(120_000);

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,6 +35,8 @@ public final class CardGateway implements Surroundings {
     private final SimulatedGateway gateway;
     private final Handler handler;
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
+
+    private final Set<String> servedPages = new HashSet<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
 
@@ -101,6 +105,11 @@ public final class CardGateway implements Surroundings {
         return answers.getFirst().status() == 200 ? answers.getFirst().bodyText() : settlements();
     }
 
+    /** Whether a node has been sent a row of the settlement feed with this reference. */
+    public boolean hasServedRow(String reference) {
+        return servedPages.stream().anyMatch(page -> page.contains(',' + reference + ','));
+    }
+
     /** Whether no request is held up or running, and no operation is pending. */
     public boolean isIdle() {
         return gateway.stats().unsettled() == 0;
@@ -125,6 +134,9 @@ public final class CardGateway implements Surroundings {
             world.exchange(handler, request, timeoutMs, response -> {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
+                if (request.target().startsWith("/v1/settlements")) {
+                    servedPages.add(response.bodyText());
+                }
                 loop.execute(() -> then.accept(response));
             });
         };
