@@ -95,7 +95,11 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     private FeedReader reader(int gateway) {
         return readers.computeIfAbsent(
-                gateway, _ -> new FeedReader(reactor, extension.feeds().get(gateway), extension.sorter()));
+                gateway,
+                _ -> new FeedReader(
+                        reactor,
+                        new RepeatedReads(extension.feeds().get(gateway), reactor.loop()),
+                        extension.sorter()));
     }
 
     private FeedSource source(int gateway) {
