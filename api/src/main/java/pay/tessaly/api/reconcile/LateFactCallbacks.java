@@ -14,10 +14,7 @@ import pay.tessaly.money.saga.OperationRef;
 public final class LateFactCallbacks {
     private LateFactCallbacks() {}
 
-    /**
-     * A decline is a late fact only if that very operation had succeeded. So offer it after it has had its chance to
-     * settle the call: in the other order, a success could commit in between, and the failure would be lost.
-     */
+    /** A decline is saved before the callback is answered. It is a late fact if that very operation turns out to have succeeded. */
     public static void take(Exchange exchange, GatewayOperation operation, OperationRef ref, Runnable then) {
         Movement fact = factIn(operation);
         if (fact == null
@@ -48,12 +45,7 @@ public final class LateFactCallbacks {
         if (!declined) {
             return told.parent().isEmpty() ? null : told;
         }
-        Movement.Type failure = switch (told.type()) {
-            case CAPTURE -> Movement.Type.CAPTURE_FAILURE;
-            case REFUND -> Movement.Type.REFUND_FAILURE;
-            case PAYOUT -> Movement.Type.PAYOUT_FAILURE;
-            default -> null;
-        };
+        Movement.Type failure = told.type().failure();
         return failure == null ? null : new Movement(told.id(), failure, told.currency(), told.amount(), told.id());
     }
 }

@@ -234,11 +234,11 @@ final class FeedReader {
         while (lastSeq < upToSeq && rows.hasNext()) {
             Settlements.Row row = rows.next();
             Movement movement = row.movement();
-            if (!placement.featureLevel().atLeast(movement.type().since())) {
+            if (!placement.featureLevel().atLeast(movement.type().rowSince())) {
                 throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
-                        + movement.type().since().release());
+                        + movement.type().rowSince().release());
             }
-            if (!movement.type().isUnknown()) {
+            if (!movement.type().isUnknown() && !movement.type().isFailure()) {
                 net.add(movement.currency(), movement.net());
             }
             OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());

@@ -18,12 +18,13 @@ public final class FeedRows {
         Movement.Type type = Movement.Type.named(typeName);
         long amount = wholeNumber(amountText);
         boolean needsParent = type != null && type.isLateFact() && !type.isStandalone();
+        String takenBack = type != null && type.isFailure() ? id : parent;
         if (type != null
                 && isMoney(currency, amount, type.isStandalone() ? Movement.MAX_AMOUNT : Split.MAX_AMOUNT)
                 && isId(id)
                 && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
-                && (!needsParent || isId(parent))) {
-            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, needsParent ? parent : "");
+                && (!needsParent || isId(takenBack))) {
+            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, needsParent ? takenBack : "");
         }
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
                 .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));

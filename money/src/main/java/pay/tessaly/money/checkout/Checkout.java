@@ -13,6 +13,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
@@ -76,6 +77,9 @@ public final class Checkout implements Saga {
 
     /** It was given up while its captures could have left early. Never set below V0_3, where none does. */
     boolean capturesInDoubt;
+
+    /** A decline was saved that a capture's success may yet follow. Without one, a capture needs no look-up. */
+    boolean heardDecline;
 
     int unposted;
     long deadlineMs;
@@ -224,6 +228,7 @@ public final class Checkout implements Saga {
         completed.phase = Phase.COMPLETED;
         completed.version = version + 1;
         completed.captureAsked = captureAsked;
+        completed.heardDecline = heardDecline;
         completed.deadlineMs = deadlineMs;
         completed.changedAtMs = changedAtMs;
         completed.returns = returns;
@@ -352,6 +357,12 @@ public final class Checkout implements Saga {
                 case COMPLETED, COMPENSATED -> phase;
             };
         } while (phase != before);
+        for (int leg = 0; phase == Phase.COMPENSATED && leg < order.legCount(); leg++) {
+            if (steps.capture(leg).isUnused() && steps.reversal(leg).isReduced()) {
+                // The late facts that it held for an early capture are of another one.
+                context.clawbacks().review(this, leg, false, context);
+            }
+        }
     }
 
     void postSale(int leg, Context context) {
@@ -402,6 +413,12 @@ public final class Checkout implements Saga {
     @Override
     public void forEachOpenCall(Consumer<GatewayCall> action) {
         steps.forEachOpenCall(action);
+    }
+
+    @Override
+    public boolean isOutdated(OperationRef ref) {
+        return ref.kind() == Kind.REVERSAL
+                && steps.reversal(order.legOf(ref.part())).isOutdated();
     }
 
     @Override

@@ -11,6 +11,7 @@ final class CheckoutForm {
     private static final int CAPTURE_ASKED = 1;
     private static final int CAPTURES_IN_DOUBT = 2;
     private static final int PER_LEG = 4;
+    private static final int HEARD_DECLINE = 8;
     private static final int HAS_CHALLENGE = 64;
     private static final int HAS_RETURNS = 256;
 
@@ -27,6 +28,7 @@ final class CheckoutForm {
                 .number(checkout.version)
                 .number((checkout.captureAsked ? CAPTURE_ASKED : 0)
                         | (checkout.capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
+                        | (checkout.heardDecline ? HEARD_DECLINE : 0)
                         | (steps.perLeg == null ? 0 : PER_LEG)
                         | (steps.challenge == null ? 0 : HAS_CHALLENGE)
                         | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS))
@@ -52,6 +54,7 @@ final class CheckoutForm {
         int flags = in.count();
         checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
         checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
+        checkout.heardDecline = (flags & HEARD_DECLINE) != 0;
         checkout.unposted = in.count();
         checkout.deadlineMs = checkout.createdAtMs + in.number();
         checkout.changedAtMs = checkout.createdAtMs + in.number();

@@ -2,10 +2,14 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -18,7 +22,8 @@ import pay.tessaly.money.saga.Verdict;
  * <ol>
  *   <li>The seller, up to what they were credited and haven't refunded. That much can't be refunded any more.
  *   <li>Refunds due, up to the refunds in flight; or all of it, if the leg isn't sold.
- *   <li>A break: the shopper got back more than they paid. It is negative if an undone checkout's shopper got less.
+ *   <li>A break: the shopper got back more than they paid. It is negative if an undone checkout's shopper got less,
+ *       or while a won dispute is ahead of its chargeback.
  * </ol>
  *
  * The shares depend only on the leg's present state, and not on the order of events. After each event they are worked
@@ -65,8 +70,13 @@ public final class Clawbacks {
     }
 
     /** Whether the fact agrees with those that its leg has already. */
-    public boolean admits(Fact fact) {
+    public boolean admits(Fact fact, Step capture) {
         LegBalance balance = refundable.find(fact.checkout, fact.seller);
+        if (shard.level().atLeast(FeatureLevel.V0_4)) {
+            return balance.capture.isEmpty()
+                    || balance.capture.equals(fact.capture)
+                    || capture.operation().equals(fact.capture);
+        }
         return (balance.capture.isEmpty() || balance.capture.equals(fact.capture))
                 && (fact.kind != Kind.CHARGEBACK_REVERSAL || fact.amount <= balance.chargedBack);
     }
@@ -74,6 +84,13 @@ public final class Clawbacks {
     Verdict book(Checkout checkout, Fact fact, Context context) {
         LegBalance balance = refundable.find(fact.checkout, fact.seller);
         int leg = checkout.order().legOf(fact.seller);
+        Step reversal = checkout.steps().reversal(leg);
+        if (!balance.capture.isEmpty() && !balance.capture.equals(fact.capture)) {
+            // Those facts were of another capture with the same reference. Their break stays, for an operator.
+            balance.chargedBack = 0;
+            balance.excess = 0;
+            balance.breakNumber = 0;
+        }
         balance.capture = fact.capture;
         balance.operation = fact.operation;
         Split returned = fact.refund.isEmpty()
@@ -84,10 +101,12 @@ public final class Clawbacks {
             case CHARGEBACK_REVERSAL -> balance.chargedBack -= fact.amount;
             case CAPTURE_FAILURE -> balance.captureFailed = true;
             case REFUND_FAILURE -> {
-                if (returned == null) {
+                if (returned != null) {
+                    balance.giveBack(returned);
+                } else if (checkout.isFinal() || !context.level().atLeast(FeatureLevel.V0_4)) {
                     balance.reversalReturned += fact.amount;
                 } else {
-                    balance.giveBack(returned);
+                    reverseAgain(checkout, reversal, fact, context);
                 }
             }
         }
@@ -106,13 +125,37 @@ public final class Clawbacks {
                     null);
         }
         checkout.clawedBack(fact.kind == Kind.CAPTURE_FAILURE, context);
-        Step reversal = checkout.steps().reversal(leg);
-        if (reversal.isOpen() && reversal.withheld() != reversal.withheldNext()) {
+        if (reversal.isOutdated()) {
             context.effects()
                     .outdated(new OperationRef(
                             OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt()));
         }
         return Verdict.OK;
+    }
+
+    /** The money is due to the shopper again. {@link Compensation} opens the next attempt. */
+    private void reverseAgain(Checkout checkout, Step reversal, Fact fact, Context context) {
+        String currency = checkout.order().currency();
+        var ref = new OperationRef(OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt());
+        shard.declines().save(new Decline(ref, fact.operation, currency, fact.amount), Declines.Row.AWAITED);
+        reversal.waive();
+        Split amount = Split.whole(fact.amount);
+        context.post(
+                new Entry(
+                        EntryKind.CLAWBACK_RELEASED, fact.seller, currency, amount, fact.checkout, "", fact.operation),
+                null);
+    }
+
+    /**
+     * Makes this much of a sold leg refundable, for a refund that the gateway has made already, by taking it off what the
+     * seller bears. A {@link #review} must follow the refund's reservation.
+     */
+    void makeRoom(Checkout checkout, int leg, long amount, Context context) {
+        LegBalance balance =
+                refundable.find(checkout.key(), checkout.order().legs().get(leg).seller());
+        if (amount > balance.refundable(checkout.sold(leg).split())) {
+            new Review(checkout, leg, balance, context).makeRoom(amount);
+        }
     }
 
     /** After one of the leg's refunds has ended. */
@@ -175,13 +218,18 @@ public final class Clawbacks {
             boolean isSold = isBeingSold || checkout.isSold(leg);
             // A fact may come before its capture's answer. If that names another operation, the fact isn't this leg's.
             boolean isOwn = capture.isOpen()
+                    || (capture.isUnused() && !checkout.isFinal())
                     || (capture.hasSucceeded() && capture.operation().equals(balance.capture));
             long takenBack = balance.takenBack(sold.split());
             long held = 0;
             if (isOwn && isSold) {
-                chargeSeller(Math.min(takenBack - balance.bySeller - balance.unsold, balance.refundable(sold.split())));
-                held = takenBack - balance.bySeller - balance.unsold;
-                held = held == 0 ? 0 : Math.min(held, refundsInFlight());
+                if (context.level().atLeast(FeatureLevel.V0_4)) {
+                    shareWithSeller(sold.split().amount() - balance.refundedByClient());
+                } else {
+                    chargeSeller(
+                            Math.min(takenBack - balance.bySeller - balance.unsold, balance.refundable(sold.split())));
+                }
+                held = holdForRefunds(takenBack - balance.bySeller - balance.unsold);
             } else if (isOwn && reversal.hasSucceeded()) {
                 held = reversal.withheld();
             } else if (isOwn) {
@@ -193,30 +241,78 @@ public final class Clawbacks {
             }
             post(held - balance.held, EntryKind.CLAWBACK_HELD, EntryKind.CLAWBACK_RELEASED);
             balance.held = held;
-            suspend(takenBack - balance.bySeller - balance.unsold - held);
+            suspend(takenBack - balance.bySeller - balance.unsold - held + Math.min(0, balance.chargedBack));
             refundable.save(checkout.key(), sold.seller(), balance);
         }
 
-        /** A seller bears a chargeback whole. A sale that was never paid for gives its fee and tax back too. */
+        void makeRoom(long amount) {
+            shareWithSeller(Math.max(0, sold.split().amount() - balance.refundedByClient() - amount));
+            refundable.save(checkout.key(), sold.seller(), balance);
+        }
+
+        /**
+         * A seller bears a chargeback whole. A sale that was never paid for gives its fee and tax back too, and leaves
+         * nothing for a chargeback to take.
+         */
+        private void shareWithSeller(long unrefunded) {
+            unsell((balance.captureFailed ? unrefunded : 0) - balance.unsold);
+            chargeBack((balance.captureFailed ? 0 : Math.min(balance.disputed(), unrefunded)) - balance.bySeller);
+        }
+
+        /** The rule of release 0.3, which left with the seller what they bore before the capture failed. */
         private void chargeSeller(long more) {
             if (balance.captureFailed && more > 0) {
-                Split share = ProRata.next(sold.split(), balance.refunded, more);
-                balance.refunded = balance.refunded.plus(share);
-                balance.unsold += more;
-                post(EntryKind.CAPTURE_FAILED, share);
+                unsell(more);
             } else {
-                balance.bySeller += more;
-                post(more, EntryKind.CHARGEBACK, EntryKind.CHARGEBACK_REVERSED);
+                chargeBack(more);
             }
         }
 
-        private long refundsInFlight() {
+        private void unsell(long more) {
+            if (more > 0) {
+                Split share = ProRata.next(sold.split(), balance.refunded, more);
+                balance.refunded = balance.refunded.plus(share);
+                post(EntryKind.CAPTURE_FAILED, share);
+            } else if (more < 0) {
+                Split share = balance.refunded.share(-more);
+                balance.refunded = balance.refunded.minus(share);
+                post(EntryKind.REFUND_RETURNED, share);
+            }
+            balance.unsold += more;
+        }
+
+        private void chargeBack(long more) {
+            balance.bySeller += more;
+            post(more, EntryKind.CHARGEBACK, EntryKind.CHARGEBACK_REVERSED);
+        }
+
+        /** Returns how much of the rest the refunds in flight cover. While there is a rest, none of them should leave. */
+        private long holdForRefunds(long rest) {
+            if (rest == 0 && balance.held == 0) {
+                return 0;
+            }
+            List<Refund> inFlight = refundsInFlight();
+            if (context.level().atLeast(FeatureLevel.V0_4)) {
+                for (Refund refund : inFlight) {
+                    refund.step().withhold(rest > 0 ? refund.split().amount() : 0);
+                    if (rest > 0) {
+                        refund.forEachOpenCall(call -> context.effects().outdated(call.ref()));
+                    }
+                }
+            }
+            return Math.min(
+                    rest,
+                    inFlight.stream()
+                            .mapToLong(refund -> refund.split().amount())
+                            .sum());
+        }
+
+        private List<Refund> refundsInFlight() {
             return shard.openRefunds().stream()
                     .filter(refund -> refund.step().isOpen()
                             && refund.seller().equals(sold.seller())
                             && Saga.ownerOf(refund.key()).equals(checkout.key()))
-                    .mapToLong(refund -> refund.split().amount())
-                    .sum();
+                    .toList();
         }
 
         private void suspend(long excess) {

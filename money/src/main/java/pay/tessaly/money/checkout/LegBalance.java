@@ -16,7 +16,7 @@ final class LegBalance implements Encodable {
     /** The gateway's id of the latest of them. */
     String operation = "";
 
-    /** Chargebacks, less those that were won. */
+    /** Chargebacks, less those that were won. It is negative while a win is ahead of its chargeback. */
     long chargedBack;
 
     boolean captureFailed;
@@ -47,8 +47,18 @@ final class LegBalance implements Encodable {
         refunded = new Split(amount, fee, Math.clamp(refunded.tax() - share.tax(), 0, amount - fee));
     }
 
+    /** By a client's refunds that are reserved or paid. */
+    long refundedByClient() {
+        return refunded.amount() - unsold;
+    }
+
+    /** A win that is ahead of its chargeback is nobody's money yet. */
+    long disputed() {
+        return Math.max(0, chargedBack);
+    }
+
     long takenBack(Split leg) {
-        return chargedBack + (captureFailed ? leg.amount() : 0) - reversalReturned;
+        return disputed() + (captureFailed ? leg.amount() : 0) - reversalReturned;
     }
 
     @Override

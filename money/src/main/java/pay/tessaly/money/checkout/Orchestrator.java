@@ -16,6 +16,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -39,6 +40,7 @@ public final class Orchestrator implements SagaStateMachine {
     private final Outbox outbox;
     private final Set<String> watchedHolds = new LinkedHashSet<>();
     private final Clawbacks clawbacks;
+    private final Declines declines;
     private final Ownership ownership;
     private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
@@ -55,7 +57,8 @@ public final class Orchestrator implements SagaStateMachine {
         checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
         refundable = new Refundable(archive);
-        refunding = new Refunds(archive, checkouts, refunds, refundable);
+        declines = new Declines(archive);
+        refunding = new Refunds(archive, checkouts, refunds, refundable, declines);
         challenges = new Challenges(this, archive);
         outbox = new Outbox(ledgerShards);
         clawbacks = new Clawbacks(this, refundable);
@@ -135,7 +138,8 @@ public final class Orchestrator implements SagaStateMachine {
             return challenges.end(id, outcomes.getFirst(), context);
         }
         boolean changed = false;
-        for (Outcome outcome : outcomes) {
+        for (Outcome told : outcomes) {
+            Outcome outcome = judge(told, checkout, context.nowMs());
             if (checkout.settle(outcome, context)) {
                 context.effects().settled(outcome.ref());
                 changed = true;
@@ -150,6 +154,32 @@ public final class Orchestrator implements SagaStateMachine {
             changed(checkout, context);
         }
         return Verdict.OK;
+    }
+
+    private Outcome judge(Outcome outcome, Checkout checkout, long nowMs) {
+        OperationRef.Kind kind = outcome.ref().kind();
+        boolean mayMeetDecline = kind == OperationRef.Kind.REVERSAL
+                || (kind == OperationRef.Kind.CAPTURE
+                        && (checkout.heardDecline || outcome.result() == Outcome.Result.DECLINED));
+        int leg = mayMeetDecline ? checkout.order().legOf(outcome.ref().part()) : CheckoutSteps.NO_LEG;
+        if (leg == CheckoutSteps.NO_LEG || !level.atLeast(FeatureLevel.V0_4)) {
+            return outcome;
+        }
+        return declines.judge(
+                outcome,
+                requireNonNull(checkout.steps().find(kind, leg)),
+                checkout.order().currency(),
+                checkout.sold(leg).split().amount(),
+                nowMs);
+    }
+
+    /** Must follow the saving of a decline that didn't come as a step's outcome. */
+    public void heardDecline(OperationRef ref) {
+        Checkout checkout = ref.kind() == OperationRef.Kind.CAPTURE ? checkouts.findOpen(ref.owner()) : null;
+        if (checkout != null && !checkout.heardDecline) {
+            checkout.heardDecline = true;
+            checkouts.changed(checkout, Effects.NONE);
+        }
     }
 
     /** One that waits for the ledger is never packed, so there is one object for it, and its count needs no saving. */
@@ -290,6 +320,10 @@ public final class Orchestrator implements SagaStateMachine {
 
     public Refundable refundable() {
         return refundable;
+    }
+
+    public Declines declines() {
+        return declines;
     }
 
     public Clawbacks clawbacks() {

@@ -122,6 +122,11 @@ public final class Refund extends OneStepSaga {
     }
 
     @Override
+    public boolean isOutdated(OperationRef ref) {
+        return step.isOutdated();
+    }
+
+    @Override
     public String key() {
         return key;
     }

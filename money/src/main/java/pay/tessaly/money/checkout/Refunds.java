@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -15,7 +16,8 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** Starts and settles one shard's refunds, and keeps each checkout's {@link Returns} in step. */
-record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, Refundable refundable) {
+record Refunds(
+        Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, Refundable refundable, Declines declines) {
     Reply ask(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = sagas.find(key);
@@ -135,12 +137,25 @@ record Refunds(Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, 
     void settle(Outcome outcome, Context context) {
         Refund refund =
                 sagas.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
-        if (refund != null && refund.settle(outcome, refundable, context)) {
+        if (refund != null && refund.settle(judge(outcome, refund, context), refundable, context)) {
             context.effects().settled(outcome.ref());
             if (refund.step().isDeclined()) {
                 restate(outcome.ref().owner(), context);
             }
         }
+    }
+
+    /** A refund whose money the gateway has taken back gets no new key. */
+    private Outcome judge(Outcome outcome, Refund refund, Context context) {
+        if (!context.level().atLeast(FeatureLevel.V0_4)) {
+            return outcome;
+        }
+        if (outcome.result() == Outcome.Result.KEY_DEAD && refund.step().isOutdated()) {
+            boolean failed = refundable.find(outcome.ref().owner(), refund.seller()).captureFailed;
+            return new Outcome(outcome.ref(), Outcome.Result.DECLINED, "", failed ? "capture_failed" : "charged_back");
+        }
+        return declines.judge(
+                outcome, refund.step(), refund.currency(), refund.split().amount(), context.nowMs());
     }
 
     /** Must follow each change to what a leg has had refunded or charged back. */

@@ -29,7 +29,7 @@ public record Returns(List<Amounts> legs) implements Encodable {
     static Returns of(Checkout checkout, Refundable refundable) {
         List<Amounts> legs = checkout.order().legs().stream()
                 .map(leg -> refundable.find(checkout.key(), leg.seller()))
-                .map(balance -> new Amounts(balance.refunded.amount() - balance.unsold, balance.chargedBack))
+                .map(balance -> new Amounts(balance.refundedByClient(), balance.disputed()))
                 .toList();
         return legs.stream().allMatch(Amounts.ZERO::equals) ? NONE : new Returns(legs);
     }

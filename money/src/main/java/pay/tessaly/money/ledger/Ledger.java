@@ -18,6 +18,7 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.PendingFunds;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -36,6 +37,7 @@ public final class Ledger implements SagaStateMachine {
     private final Sagas<Payout> payouts;
     private final Finance finance;
     private final PendingFunds pending;
+    private final Declines declines;
     private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
 
@@ -65,6 +67,7 @@ public final class Ledger implements SagaStateMachine {
         payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
         finance = new Finance(archive, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
         pending = new PendingFunds(archive, journal);
+        declines = new Declines(archive);
     }
 
     @Override
@@ -162,13 +165,23 @@ public final class Ledger implements SagaStateMachine {
     private Reply settle(Outcome outcome, long nowMs, Effects effects) {
         Payout payout =
                 payouts.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
-        if (payout != null && payout.settle(outcome, journal, nowMs, effects)) {
+        if (payout != null && payout.settle(judge(outcome, payout, nowMs), journal, nowMs, effects)) {
             markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
             finance.sweeps().settled(payout);
         }
         return Verdict.OK;
+    }
+
+    private Outcome judge(Outcome outcome, Payout payout, long nowMs) {
+        return level.atLeast(FeatureLevel.V0_4)
+                ? declines.judge(outcome, payout.step(), payout.currency(), payout.amount(), nowMs)
+                : outcome;
+    }
+
+    public Declines declines() {
+        return declines;
     }
 
     private void markIfFinished(Payout payout, long nowMs) {

@@ -1,11 +1,14 @@
 package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.SagaStateMachine;
+import pay.tessaly.money.saga.Step;
 
 /** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
 public sealed interface Books permits CheckoutBooks, PayoutBooks {
@@ -36,6 +39,15 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
     boolean isBusy();
 
     Fit fit(Movement fact, OperationRef parent);
+
+    Declines declines();
+
+    /** Must follow the saving of a decline. */
+    default void heardDecline(OperationRef ref) {}
+
+    /** The step that this call is an attempt at, or null if the shard has no such saga. */
+    @Nullable
+    Step stepOf(OperationRef ref);
 
     /** Whom a late fact that fits concerns. */
     String sellerOf(OperationRef parent);

@@ -42,9 +42,7 @@ public final class Breaks implements Encodable {
      * @param cleared gets what the entries add to the clearing account
      */
     void raise(Difference found, Sums cleared, long nowMs) {
-        String operationKey = "!operation:" + found.either().id();
-        Archive.Item indexed = archive.find(operationKey);
-        Break earlier = indexed == null ? null : findOwn(indexed.value().count());
+        Break earlier = firstOf(found.either().id());
         Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
         Difference single = requireNonNull(named(found));
         if (earlier != null && whole != null) {
@@ -57,9 +55,25 @@ public final class Breaks implements Encodable {
             boolean repeated = earlier != null && found.inLedger() == null;
             add(repeated ? found.because(Difference.Cause.DUPLICATE) : single, cleared, nowMs);
             if (earlier == null) {
-                archive.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
+                archive.append(Stored.BREAK_INDEX, operationKey(found.either().id()), out -> out.number(count));
             }
         }
+    }
+
+    private @Nullable Break firstOf(String operation) {
+        Archive.Item indexed = archive.find(operationKey(operation));
+        return indexed == null ? null : findOwn(indexed.value().count());
+    }
+
+    private static String operationKey(String operation) {
+        return "!operation:" + operation;
+    }
+
+    /** The difference of an operation whose row is a break, resolved or not, because the shard has no record of it. */
+    @Nullable
+    Difference lackingRecord(String operation) {
+        Break found = firstOf(operation);
+        return found == null || found.difference().inLedger() != null ? null : found.difference();
     }
 
     private @Nullable Difference named(@Nullable Difference found) {

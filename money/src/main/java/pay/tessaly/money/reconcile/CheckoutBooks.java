@@ -11,6 +11,7 @@ import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
@@ -73,21 +74,50 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
         if (leg < 0) {
             return Fit.NEVER;
         }
-        Step step = parent.kind() == OperationRef.Kind.REVERSAL
-                ? checkout.steps().reversal(leg)
-                : checkout.steps().capture(leg);
-        long amount = checkout.sold(leg).split().amount() - step.withheld();
-        if (refundOf(parent) instanceof Refund refund) {
-            step = refund.step();
-            amount = refund.split().amount();
-        }
-        if (step.isUnused() && !checkout.isFinal()) {
+        Step step = requireNonNull(stepOf(parent));
+        long amount = refundOf(parent) instanceof Refund refund
+                ? refund.split().amount()
+                : checkout.sold(leg).split().amount() - step.withheld();
+        boolean inAnyOrder = level().atLeast(FeatureLevel.V0_4);
+        boolean isUnopened = step.isUnused() && !checkout.isFinal();
+        if (isUnopened && !(inAnyOrder && !fact.type().isFailure() && checkout.mayCaptureEarly(level()))) {
             return Fit.LATER;
         }
-        boolean isOwn = step.hasSucceeded() && step.operation().equals(fact.parent());
+        boolean isNamed = step.operation().equals(fact.parent());
+        boolean isOwn = isNamed && step.hasSucceeded();
         // A chargeback may overtake its capture's answer, and must count before that answer can start a refund.
-        boolean fits = fact.type().isFailure() ? isOwn && fact.amount() == amount : isOwn || step.isOpen();
-        return fits && shard.clawbacks().admits(clawback(fact, parent, checkout)) ? Fit.NOW : Fit.NEVER;
+        boolean fits = fact.type().isFailure()
+                ? isOwn && fact.amount() == amount
+                : isOwn || step.isOpen() || isUnopened || (inAnyOrder && isNamed);
+        Step capture = checkout.steps().capture(leg);
+        return fits && shard.clawbacks().admits(clawback(fact, parent, checkout), capture) ? Fit.NOW : Fit.NEVER;
+    }
+
+    @Override
+    public Declines declines() {
+        return shard.declines();
+    }
+
+    @Override
+    public void heardDecline(OperationRef ref) {
+        shard.heardDecline(ref);
+    }
+
+    @Override
+    public @Nullable Step stepOf(OperationRef ref) {
+        if (ref.kind() == OperationRef.Kind.REFUND) {
+            return refundOf(ref) instanceof Refund refund ? refund.step() : null;
+        }
+        if (!(shard.find(ref.owner()) instanceof Checkout checkout)) {
+            return null;
+        }
+        int leg = checkout.order().legOf(ref.part());
+        if (leg < 0) {
+            return null;
+        }
+        return ref.kind() == OperationRef.Kind.REVERSAL
+                ? checkout.steps().reversal(leg)
+                : checkout.steps().capture(leg);
     }
 
     @Override

@@ -77,6 +77,11 @@ public record Difference(
         return atGateway != null && inLedger != null && atGateway.type() != inLedger.type();
     }
 
+    /** The record that would complete a row that has none. */
+    Difference recordOnly() {
+        return new Difference(Cause.MISSING_AT_GATEWAY, null, either(), "", checkout, seller);
+    }
+
     Difference because(Cause other) {
         return new Difference(other, atGateway, inLedger, reference, checkout, seller);
     }

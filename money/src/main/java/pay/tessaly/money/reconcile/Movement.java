@@ -1,11 +1,15 @@
 package pay.tessaly.money.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.OperationRef;
 
 /**
  * One operation that moved money at the gateway, as either side has it on record.
@@ -29,7 +33,8 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         CHARGEBACK_REVERSAL,
         FEE,
         BANK_TRANSFER,
-        // An operation that succeeded, and was declined later. It has that operation's id, and no row of its own.
+        // An operation that succeeded, and was declined later. It has that operation's id. Its row is optional, and is
+        // never matched or summed.
         CAPTURE_FAILURE,
         REFUND_FAILURE,
         PAYOUT_FAILURE,
@@ -62,6 +67,31 @@ public record Movement(String id, Type type, String currency, long amount, Strin
             return compareTo(PAYOUT_RETURN) > 0 ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
         }
 
+        /** When nodes can take it from the feed. */
+        public FeatureLevel rowSince() {
+            return isFailure() ? FeatureLevel.V0_4 : since();
+        }
+
+        /** Null unless such an operation can fail after it has succeeded. */
+        public @Nullable Type failure() {
+            return switch (this) {
+                case CAPTURE -> CAPTURE_FAILURE;
+                case REFUND -> REFUND_FAILURE;
+                case PAYOUT -> PAYOUT_FAILURE;
+                default -> null;
+            };
+        }
+
+        /** Null for a call that moves no money. */
+        public static @Nullable Type failureOf(OperationRef.Kind kind) {
+            return switch (kind) {
+                case CAPTURE -> CAPTURE_FAILURE;
+                case REVERSAL, REFUND -> REFUND_FAILURE;
+                case PAYOUT -> PAYOUT_FAILURE;
+                case AUTHORIZATION, VOID -> null;
+            };
+        }
+
         /** Null for an operation that moves no money, or an unknown one. */
         public static @Nullable Type named(String name) {
             return switch (name) {
@@ -71,6 +101,9 @@ public record Movement(String id, Type type, String currency, long amount, Strin
                 case "chargeback" -> CHARGEBACK;
                 case "payout_return" -> PAYOUT_RETURN;
                 case "chargeback_reversal" -> CHARGEBACK_REVERSAL;
+                case "capture_failure" -> CAPTURE_FAILURE;
+                case "refund_failure" -> REFUND_FAILURE;
+                case "payout_failure" -> PAYOUT_FAILURE;
                 case "fee" -> FEE;
                 case "bank_transfer" -> BANK_TRANSFER;
                 default -> null;
@@ -80,6 +113,11 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
     public Movement(String id, Type type, String currency, long amount, String parent) {
         this(id, type, currency, amount, parent, "");
+    }
+
+    static Movement failureOf(Decline decline) {
+        Type type = requireNonNull(Type.failureOf(decline.ref().kind()));
+        return new Movement(decline.operation(), type, decline.currency(), decline.amount(), decline.operation());
     }
 
     /** What it adds to the money that the gateway holds for the platform. */

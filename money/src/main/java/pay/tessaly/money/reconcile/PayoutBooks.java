@@ -1,14 +1,19 @@
 package pay.tessaly.money.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
 
 /** A ledger shard's records. Its late facts are returned payouts. */
 public record PayoutBooks(Ledger shard) implements Books {
@@ -48,13 +53,26 @@ public record PayoutBooks(Ledger shard) implements Books {
         if (!payout.isFinal() || (payout.phase() == Payout.Phase.RETURNED && !level().atLeast(FeatureLevel.V0_3))) {
             return Fit.LATER;
         }
-        return payout.returnable() > 0
+        // A failure is of the whole payout, even if some of it has come back already.
+        boolean isLeft = (failed && level().atLeast(FeatureLevel.V0_4))
+                ? payout.step().hasSucceeded()
+                : payout.returnable() > 0 && fact.amount() <= payout.returnable();
+        return isLeft
                         && payout.step().operation().equals(fact.parent())
                         && payout.currency().equals(fact.currency())
-                        && fact.amount() <= payout.returnable()
                         && (!failed || fact.amount() == payout.amount())
                 ? Fit.NOW
                 : Fit.NEVER;
+    }
+
+    @Override
+    public Declines declines() {
+        return shard.declines();
+    }
+
+    @Override
+    public @Nullable Step stepOf(OperationRef ref) {
+        return shard.find(Saga.key(ref.owner(), ref.part())) instanceof Payout payout ? payout.step() : null;
     }
 
     @Override
@@ -64,17 +82,23 @@ public record PayoutBooks(Ledger shard) implements Books {
 
     @Override
     public long book(Movement fact, OperationRef parent, long nowMs) {
-        shard.markReturned(Saga.key(parent.owner(), parent.part()), fact.amount(), nowMs);
+        String key = Saga.key(parent.owner(), parent.part());
+        long returnable = requireNonNull(shard.findWithReturns(key)).returnable();
+        long amount = Math.min(fact.amount(), returnable);
+        if (returnable == 0) {
+            return fact.amount();
+        }
+        shard.markReturned(key, amount, nowMs);
         post(
                 new Entry(
                         EntryKind.PAYOUT_RETURNED,
                         parent.owner(),
                         fact.currency(),
-                        Split.whole(fact.amount()),
+                        Split.whole(amount),
                         "",
                         parent.part(),
                         fact.id()),
                 nowMs);
-        return 0;
+        return fact.amount() - amount;
     }
 }

@@ -15,6 +15,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -29,6 +30,7 @@ public final class Reconciliation implements Encodable {
     private final Archive archive;
     private final Books books;
     private final Breaks breaks;
+    private final Failures failures = new Failures(this);
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
     private final Map<Integer, Position> positions = new TreeMap<>();
@@ -43,6 +45,7 @@ public final class Reconciliation implements Encodable {
         this.archive = archive;
         this.books = books;
         breaks = new Breaks(shard, archive, books);
+        books.declines().bookFailuresWith(failures);
         if (books instanceof CheckoutBooks checkouts) {
             checkouts.shard().clawbacks().keepExcessIn(breaks::restate);
         }
@@ -78,15 +81,19 @@ public final class Reconciliation implements Encodable {
         for (Difference found : advance.found()) {
             if (found.cause() == Difference.Cause.UNKNOWN_ROW) {
                 breaks.add(found, inLedger, nowMs);
-                continue;
+            } else if (!keepsDeclines() || !failures.explain(found, nowMs)) {
+                raise(found, nowMs);
             }
-            count(found.atGateway(), atGateway);
-            count(found.inLedger(), inLedger);
-            breaks.raise(found, inLedger, nowMs);
         }
         progress = advance.progress();
         advances++;
         return Verdict.OK;
+    }
+
+    void raise(Difference found, long nowMs) {
+        count(found.atGateway(), atGateway);
+        count(found.inLedger(), inLedger);
+        breaks.raise(found, inLedger, nowMs);
     }
 
     private static void count(@Nullable Movement side, Sums sums) {
@@ -95,32 +102,54 @@ public final class Reconciliation implements Encodable {
         }
     }
 
+    void countOnBothSides(Movement movement) {
+        count(movement, atGateway);
+        count(movement, inLedger);
+    }
+
     /**
-     * The fact's record makes this happen once, and is matched against the feed like any other operation. A fact that
-     * doesn't fit now is dropped here: the feed has it too, and its row waits or becomes a break.
+     * The fact's record makes this happen once, and is matched against the feed like any other operation. A failure is
+     * saved whether or not it fits. Any other fact that doesn't is left to its row, which waits or becomes a break.
      */
     private Reply book(Movement fact, OperationRef parent, long nowMs) {
-        if (isNew(fact) && books.fit(fact, parent) == Books.Fit.NOW) {
-            boolean ofPayout = parent.kind() == OperationRef.Kind.PAYOUT;
-            Booked booked = new Booked(fact, ofPayout ? "" : parent.owner(), books.sellerOf(parent));
-            long excess = books.book(fact, parent, nowMs);
-            record(booked, ofPayout || parent.kind() == OperationRef.Kind.REFUND ? parent.part() : "", nowMs);
-            if (excess > 0) {
-                Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
-                // The totals get the whole fact when its row matches, so the excess isn't counted apart.
-                breaks.add(
-                        new Difference(
-                                Difference.Cause.OVER_REFUNDED, part, null, "", booked.checkout(), booked.seller()),
-                        new Sums(),
-                        nowMs);
-            }
-            if (fact.type().isFailure()) {
-                // No row will bring it into the totals.
-                count(fact, atGateway);
-                count(fact, inLedger);
-            }
+        if (keepsDeclines() && fact.type() == Movement.Type.failureOf(parent.kind())) {
+            failures.book(new Decline(parent, fact.id(), fact.currency(), fact.amount()), nowMs);
+        } else if (isNew(fact) && books.fit(fact, parent) == Books.Fit.NOW) {
+            post(fact, parent, nowMs);
         }
         return Verdict.OK;
+    }
+
+    private boolean keepsDeclines() {
+        return books.level().atLeast(FeatureLevel.V0_4);
+    }
+
+    /** Books a fact that fits now. */
+    void post(Movement fact, OperationRef parent, long nowMs) {
+        String seller = books.sellerOf(parent);
+        long excess = books.book(fact, parent, nowMs);
+        if (isNew(fact)) {
+            record(fact, parent, seller, nowMs);
+        }
+        if (excess > 0) {
+            Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
+            Difference.Cause cause = fact.net() < 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.DUPLICATE;
+            // The totals get the whole fact, so the excess isn't counted apart.
+            breaks.add(new Difference(cause, part, null, "", checkoutOf(parent), seller), new Sums(), nowMs);
+        }
+    }
+
+    void record(Movement fact, OperationRef parent, String seller, long nowMs) {
+        boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
+        record(new Booked(fact, checkoutOf(parent), seller), isTransfer ? parent.part() : "", nowMs);
+        if (fact.type().isFailure()) {
+            // No row will bring it into the totals.
+            countOnBothSides(fact);
+        }
+    }
+
+    private static String checkoutOf(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.PAYOUT ? "" : ref.owner();
     }
 
     private Reply book(Movement row, long nowMs) {
@@ -138,7 +167,7 @@ public final class Reconciliation implements Encodable {
         return Verdict.OK;
     }
 
-    private boolean isNew(Movement fact) {
+    boolean isNew(Movement fact) {
         return books.level().atLeast(fact.type().since()) && archive.find(LateFact.key(fact.id())) == null;
     }
 

@@ -32,6 +32,11 @@ public interface Saga extends Encodable, Reply {
         return Long.MAX_VALUE;
     }
 
+    /** Whether this open call is for money that the gateway has taken back, or given up, since. It should not be sent any more. */
+    default boolean isOutdated(OperationRef ref) {
+        return false;
+    }
+
     /** Lists the calls that await an outcome. A new leader finds its work this way. */
     void forEachOpenCall(Consumer<GatewayCall> action);
 

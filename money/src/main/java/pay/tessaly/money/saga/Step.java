@@ -58,7 +58,12 @@ public final class Step implements Encodable {
         return withheld != 0 || withheldNext != 0;
     }
 
-    /** Only for a step with no attempt that could still move money. It may be opened again. */
+    /** Whether its open attempt is for another amount than is due by now. */
+    public boolean isOutdated() {
+        return isOpen() && withheld != withheldNext;
+    }
+
+    /** Only for a step with no attempt that has moved money, or still could. It may be opened again. */
     public void waive() {
         state = State.WAIVED;
         withheld = 0;
@@ -68,9 +73,13 @@ public final class Step implements Encodable {
         return state == State.WAIVED;
     }
 
+    public boolean awaits(Outcome outcome) {
+        return state == State.OPEN && outcome.ref().attempt() == attempt;
+    }
+
     /** Returns false, and changes nothing, for an outcome that is repeated or belongs to an earlier attempt. */
     public boolean settle(Outcome outcome, long nowMs) {
-        if (state != State.OPEN || outcome.ref().attempt() != attempt) {
+        if (!awaits(outcome)) {
             return false;
         }
         operation = outcome.operation();

@@ -10,6 +10,7 @@ public final class Stored {
     public static final int PARKED = 6;
     public static final int DEADLINES = 7;
     public static final int ENDED_LEG = 8;
+    public static final int DECLINE = 9;
     public static final int LATE_FACT = 10;
     public static final int BREAK = 11;
     public static final int BREAK_INDEX = 12;

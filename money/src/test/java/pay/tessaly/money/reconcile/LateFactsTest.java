@@ -1,5 +1,6 @@
 package pay.tessaly.money.reconcile;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.money.reconcile.Movement.Type.CHARGEBACK;
 import static pay.tessaly.money.reconcile.Movement.Type.CHARGEBACK_REVERSAL;
@@ -117,7 +118,6 @@ class LateFactsTest {
         shop.upgrade(FeatureLevel.LATEST);
         assertThat(refund("barred", 1)).isEqualTo(Refund.Phase.EXCEEDS_CAPTURED);
 
-        shop.tell(CHARGEBACK_REVERSAL, "too much", 1001);
         shop.tell(CHARGEBACK_REVERSAL, "won", 1000);
         shop.tell(CHARGEBACK_REVERSAL, "won", 1000);
 
@@ -145,6 +145,59 @@ class LateFactsTest {
         assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPENSATED);
         assertBooks(0, 0, 0);
         assertThat(shop.breaks()).isEmpty();
+    }
+
+    @Test
+    void aWinBeyondItsChargebacksIsNeverTheSellers() {
+        sell();
+        shop.tell(CHARGEBACK, "cb", 1000);
+        shop.tell(CHARGEBACK_REVERSAL, "too much", 1001);
+
+        assertBooks(1006, 820, 1);
+        assertThat(shop.breaks()).containsExactly("UNDER_REFUNDED 1 OPEN");
+        assertThat(shop.checkout().returns().isEmpty()).isTrue();
+    }
+
+    @Test
+    void aRefundThatHasNotLeftFailsWhenAChargebackTakesItsMoney() {
+        sell();
+        refund("r", 1000);
+        shop.tell(CHARGEBACK, "cb", 300);
+        assertThat(requireNonNull(shop.shard().find("c/r")).isOutdated(new OperationRef(REFUND, "c", "r", 1)))
+                .isTrue();
+
+        shop.settle(REFUND, "r", Outcome.Result.KEY_DEAD);
+
+        assertBooks(705, 520, 0);
+        assertThat(refund("r", 1000)).isEqualTo(Refund.Phase.DECLINED);
+        assertThat(refund("rest", 700)).isEqualTo(Refund.Phase.PENDING);
+    }
+
+    @Test
+    void itGoesOnIfTheDisputeIsWonMeanwhile() {
+        sell();
+        refund("r", 1000);
+        shop.tell(CHARGEBACK, "cb", 300);
+        shop.tell(CHARGEBACK_REVERSAL, "won", 300);
+        shop.settle(REFUND, "r", Outcome.Result.KEY_DEAD);
+
+        assertThat(shop.settle(REFUND, "r", SUCCEEDED)).isEqualTo(1000);
+        assertBooks(5, 0, 0);
+    }
+
+    @Test
+    void aReversalThatFailsWhileItsCheckoutIsOpenIsMadeAgain() {
+        shop.settle(CAPTURE, "a", SUCCEEDED);
+        shop.settle(CAPTURE, "b", DECLINED);
+        shop.settle(REVERSAL, "a", SUCCEEDED);
+        shop.failLate(REVERSAL, "a", 1000);
+        shop.settle(VOID, "", SUCCEEDED);
+
+        assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.UNDOING);
+        shop.apply(
+                new CheckoutCommand.Settle(new Outcome(new OperationRef(REVERSAL, "c", "a", 2), SUCCEEDED, "again")));
+        assertBooks(0, 0, 0);
+        assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPENSATED);
     }
 
     @Test
@@ -269,6 +322,7 @@ class LateFactsTest {
         shop.settle(CAPTURE, "a", SUCCEEDED);
         startUndoing();
         shop.settle(REVERSAL, "a", SUCCEEDED);
+        assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPENSATED);
 
         shop.failLate(REVERSAL, "a", 1000);
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -36,11 +37,16 @@ final class ReconciledShop {
     }
 
     ReconciledShop(FeatureLevel level, boolean manual) {
+        this(level, manual, LEG);
+        settle(OperationRef.Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED);
+    }
+
+    /** Its authorization is open. */
+    ReconciledShop(FeatureLevel level, boolean manual, Split leg) {
         this.level = level;
         start();
-        List<Order.Leg> legs = List.of(new Order.Leg("a", LEG), new Order.Leg("b", Split.whole(5)));
+        List<Order.Leg> legs = List.of(new Order.Leg("a", leg), new Order.Leg("b", Split.whole(5)));
         apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
-        settle(OperationRef.Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED);
     }
 
     private void start() {
@@ -137,6 +143,18 @@ final class ReconciledShop {
                 .getOrDefault("USD", Totals.ofAllAccounts())
                 .balance(account)
                 .longValueExact();
+    }
+
+    Orchestrator shard() {
+        return shard;
+    }
+
+    Reconciliation reconciliation() {
+        return reconciliation;
+    }
+
+    Archive archive() {
+        return archive;
     }
 
     List<String> breaks() {

@@ -1,0 +1,110 @@
+package pay.tessaly.money.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+
+/**
+ * Every {@link Decline} that a shard has heard of since V0_4, whatever its saga was doing. An operation's success, its
+ * decline and its row can come in any order, so each of the other two is compared with these.
+ */
+public final class Declines {
+    /** What is known of the row of a declined operation, where no saga's record will match it. */
+    public enum Row {
+        /** A saga has the operation as succeeded, or no row has come. */
+        NOT_TAKEN,
+        /** Its success and its failure are posted, but its step has gone on to another attempt. */
+        AWAITED,
+        /** It was never posted, so its failure has no entries either. */
+        TAKEN_UNPOSTED,
+        TAKEN;
+
+        static final List<Row> ALL = List.of(values());
+    }
+
+    public record Saved(Decline decline, Row row) {}
+
+    /** The shard's reconciliation. */
+    public interface Booker {
+        void book(Decline decline, long nowMs);
+
+        /** A step is about to take this decline. It changes no saga. */
+        void closeBreak(Decline decline, long nowMs);
+    }
+
+    private final Archive archive;
+
+    private @Nullable Booker booker;
+
+    public Declines(Archive archive) {
+        this.archive = archive;
+    }
+
+    public void bookFailuresWith(Booker reconciliation) {
+        booker = reconciliation;
+    }
+
+    /** Books the failure of an operation that a stored saga has as succeeded. It does so once, however often it is called. */
+    public void failed(OperationRef ref, String operation, String currency, long amount, long nowMs) {
+        requireNonNull(booker, "only a shard that is reconciled has late facts")
+                .book(new Decline(ref, operation, currency, amount), nowMs);
+    }
+
+    /**
+     * The outcome that a step should take. A decline is saved, and a success that its own decline has overtaken is one too.
+     *
+     * @param fullAmount the step's, of which its open attempt may withhold a part
+     */
+    public Outcome judge(Outcome outcome, Step step, String currency, long fullAmount, long nowMs) {
+        if (!step.awaits(outcome) || outcome.operation().isEmpty()) {
+            return outcome;
+        }
+        Decline decline = new Decline(outcome.ref(), outcome.operation(), currency, fullAmount - step.withheld());
+        if (outcome.result() == Outcome.Result.DECLINED) {
+            add(decline);
+            if (booker != null) {
+                booker.closeBreak(decline, nowMs);
+            }
+        } else if (find(decline) != null) {
+            return new Outcome(outcome.ref(), Outcome.Result.DECLINED, outcome.operation());
+        }
+        return outcome;
+    }
+
+    public void add(Decline decline) {
+        if (find(decline) == null) {
+            save(decline, Row.NOT_TAKEN);
+        }
+    }
+
+    public void save(Decline decline, Row row) {
+        String key = key(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
+        archive.append(Stored.DECLINE, key, out -> decline.ref().write(out.choice(row)));
+    }
+
+    public boolean contains(String owner, String operation, String currency, long amount) {
+        return find(owner, operation, currency, amount) != null;
+    }
+
+    public @Nullable Saved find(Decline decline) {
+        return find(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
+    }
+
+    public @Nullable Saved find(String owner, String operation, String currency, long amount) {
+        Archive.Item item = archive.find(key(owner, operation, currency, amount));
+        if (item == null) {
+            return null;
+        }
+        Decoder in = item.value();
+        Row row = in.choice(Row.ALL);
+        return new Saved(new Decline(OperationRef.read(in), operation, currency, amount), row);
+    }
+
+    /** An operation with other terms is another one. No id contains a colon. */
+    private static String key(String owner, String operation, String currency, long amount) {
+        return owner + "#:" + currency + ':' + amount + ':' + operation;
+    }
+}
