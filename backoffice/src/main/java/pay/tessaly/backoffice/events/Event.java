@@ -73,6 +73,9 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     }
 
     public static String typeOf(LateFact fact) {
+        if (fact.isSilent()) {
+            return "";
+        }
         return switch (fact.booked().movement().type()) {
             case CHARGEBACK -> "chargeback.booked";
             case CHARGEBACK_REVERSAL -> "chargeback.reversed";

@@ -269,13 +269,16 @@ final class Matching {
         }
         Settlements.Row row = straggler.row;
         Movement movement = row.movement();
-        if (!books.level().atLeast(movement.type().since())) {
+        if (!books.level().atLeast(movement.type().rowSince())) {
             return false;
         }
         OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
         if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
             // Around a split both shards are sent the row, and the other one judges it.
             return true;
+        }
+        if (movement.type().isFailure() && ref != null) {
+            return judgeFailure(row, ref);
         }
         if (movement.type().isLateFact()) {
             return judgeLateFact(straggler, ref);
@@ -308,15 +311,33 @@ final class Matching {
         Books.Fit fit =
                 fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
-            lateFacts.accept(
-                    ref == null ? new ReconcileCommand.BookRow(fact) : new ReconcileCommand.TakeBack(fact, ref));
-            // It isn't booked yet, so this round can't say that all is done.
-            roundCoversMs = rowsJudgedMs;
+            book(ref == null ? new ReconcileCommand.BookRow(fact) : new ReconcileCommand.TakeBack(fact, ref));
         }
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
     }
 
-    /** A won dispute fits only once its chargeback is booked, and the two may have been read together. */
+    private boolean judgeFailure(Settlements.Row row, OperationRef ref) {
+        return switch (FailureRow.judge(row.movement(), ref, books, archive)) {
+            case NEWS -> {
+                book(new ReconcileCommand.TakeBack(row.movement(), ref));
+                yield false;
+            }
+            case WAITING -> false;
+            case DONE -> {
+                changed = true;
+                yield true;
+            }
+            case BREAK -> report(row, ref, List.of());
+        };
+    }
+
+    private void book(ReconcileCommand fact) {
+        lateFacts.accept(fact);
+        // It isn't booked yet, so this round can't say that all is done.
+        roundCoversMs = rowsJudgedMs;
+    }
+
+    /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */
     private boolean awaitsChargeback(Movement fact) {
         return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
                 && rows.hasStraggler(other -> other.type() == Movement.Type.CHARGEBACK

@@ -27,14 +27,20 @@ public record ClearingPosting(String operation, String type, String currency, lo
             "payout_paid",
             "payout");
 
-    /** An entry outside the period isn't due, and nor is a break's, which is posted later than its operation. */
+    /**
+     * An entry outside the period isn't due. Nor is that of a break which was found some time after its operation, if that
+     * may have been before the period. A leg's break is posted with its late fact.
+     */
     public static void forEachIn(JsonNode entry, Instant from, Instant before, Consumer<ClearingPosting> each) {
         String operation = entry.path("gateway_operation").asString("");
         if (operation.isEmpty()) {
             return;
         }
         Instant posted = Instant.parse(entry.path("posted_at").asString());
-        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !entry.has("break");
+        boolean mayBeEarlier = entry.has("break")
+                && !entry.path("cause").asString("").endsWith("_refunded")
+                && !from.equals(Instant.MIN);
+        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !mayBeEarlier;
         for (JsonNode posting : entry.path("postings")) {
             if (posting.path("account").asString().equals(CLEARING)) {
                 each.accept(new ClearingPosting(

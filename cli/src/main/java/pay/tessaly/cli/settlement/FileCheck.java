@@ -61,9 +61,16 @@ public final class FileCheck {
 
     private final Map<String, Sides> byOperation = new LinkedHashMap<>();
     private final Map<String, BigInteger> agreed = new TreeMap<>();
+    /** The failures' rows that no late fact has agreed with. A file needn't have such rows, so they are in no total. */
+    private final Map<String, SettlementFile.Row> failures = new LinkedHashMap<>();
+
     private int inFlight;
 
     public void addRow(SettlementFile.Row row) {
+        if (SettlementFile.isFailure(row.type())) {
+            failures.put(row.id(), row);
+            return;
+        }
         Sides sides = sidesOf(row.id());
         add(sides.inFile, row.currency(), row.net());
         sides.rows++;
@@ -103,11 +110,22 @@ public final class FileCheck {
 
     /** Call it after the journal is read. An operation that failed late keeps its row, so its failure is left out. */
     public void addLateFact(JsonNode fact) {
-        Sides sides = byOperation.get(fact.path("gateway_operation").asString());
+        String operation = fact.path("gateway_operation").asString();
+        Sides sides = byOperation.get(operation);
         String type = fact.path("type").asString();
-        if (sides != null && type.endsWith("_failure")) {
-            long amount = fact.path("amount").asLong();
-            add(sides.inLedger, fact.path("currency").asString(), type.equals("capture_failure") ? amount : -amount);
+        if (SettlementFile.isFailure(type)) {
+            String currency = fact.path("currency").asString();
+            long net = fact.path("amount").asLong() * (type.equals("capture_failure") ? -1 : 1);
+            failures.computeIfPresent(
+                    operation,
+                    (_, row) -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net
+                            ? null
+                            : row);
+            if (sides != null) {
+                add(sides.inLedger, currency, -net);
+                // One whose saga took only the decline has no entries.
+                sides.ledgerType = sides.ledgerType.isEmpty() ? type.replace("_failure", "") : sides.ledgerType;
+            }
         } else if (sides != null) {
             sides.ledgerType = type;
         }
@@ -168,6 +186,7 @@ public final class FileCheck {
     /** Leaves out an operation whose saga is still open, since its entries are yet to come. */
     public void excuse(String operation) {
         byOperation.remove(operation);
+        failures.remove(operation);
         inFlight++;
     }
 
@@ -203,6 +222,14 @@ public final class FileCheck {
                         money(sides.inLedger)));
             }
         });
+        failures.forEach((operation, row) -> found.add(new Difference(
+                "missing_in_ledger",
+                operation,
+                row.line(),
+                row.type(),
+                List.of(new Money(row.currency(), row.net())),
+                "",
+                List.of())));
         found.sort(Comparator.comparing(Difference::line, Comparator.nullsLast(Comparator.naturalOrder())));
         return found;
     }

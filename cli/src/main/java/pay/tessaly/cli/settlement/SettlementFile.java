@@ -24,23 +24,18 @@ public final class SettlementFile {
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
 
     /** The usual direction of each type's money. A bank transfer's is in its sign. */
-    private static final Map<String, Integer> SIGNS = Map.of(
-            "capture",
-            1,
-            "payout_return",
-            1,
-            "chargeback_reversal",
-            1,
-            "refund",
-            -1,
-            "payout",
-            -1,
-            "chargeback",
-            -1,
-            "fee",
-            -1,
-            "bank_transfer",
-            0);
+    private static final Map<String, Integer> SIGNS = Map.ofEntries(
+            Map.entry("capture", 1),
+            Map.entry("payout_return", 1),
+            Map.entry("chargeback_reversal", 1),
+            Map.entry("refund_failure", 1),
+            Map.entry("payout_failure", 1),
+            Map.entry("refund", -1),
+            Map.entry("payout", -1),
+            Map.entry("chargeback", -1),
+            Map.entry("capture_failure", -1),
+            Map.entry("fee", -1),
+            Map.entry("bank_transfer", 0));
 
     private static final Pattern NEGATIVE = Pattern.compile("[-−] ?(.+)|\\((.+)\\)|(.+)-");
     private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
@@ -54,6 +49,10 @@ public final class SettlementFile {
 
     static boolean isKnown(String type) {
         return SIGNS.containsKey(type);
+    }
+
+    static boolean isFailure(String type) {
+        return type.endsWith("_failure") && isKnown(type);
     }
 
     public static void read(Path file, Amounts amounts, Consumer<Row> each) throws IOException {

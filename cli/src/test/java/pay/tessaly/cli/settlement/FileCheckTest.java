@@ -52,6 +52,33 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, ''", "4, missing_in_ledger"})
+    void aFailuresRowMustAgreeWithItsLateFact(long amount, String cause) {
+        row("capture", 5);
+        row("capture_failure", -amount);
+        check.addLateFact(
+                json("{'gateway_operation': 'op', 'type': 'capture_failure', 'currency': 'USD', 'amount': 5}"));
+
+        assertThat(causes()).isEqualTo(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "over_refunded, 2026-12-01T00:00:00Z, missing_at_gateway",
+        "missing_in_ledger, 2026-12-01T00:00:00Z, ''",
+        "missing_in_ledger, -1000000000-01-01T00:00:00Z, missing_at_gateway"
+    })
+    void aFileMustHaveWhatOnlyABreakHasPosted(String ofBreak, Instant from, String cause) {
+        JsonNode entry = json("""
+                {'gateway_operation': 'op', 'kind': 'break_shortfall', 'break': 'b1-1', 'cause': '%s', 'currency': 'USD',
+                 'posted_at': '2027-01-01T00:00:00Z', 'postings': [{'account': 'gateway:clearing', 'debit': 0, 'credit': 5}]}
+                """.formatted(ofBreak));
+        ClearingPosting.forEachIn(entry, from, Instant.MAX, check::addPosting);
+
+        assertThat(causes()).isEqualTo(cause);
+    }
+
     @Test
     void anUnknownRowDiffersUntilItsBreakIsResolved() {
         row("reserve_hold", 5);

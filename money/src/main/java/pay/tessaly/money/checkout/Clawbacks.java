@@ -137,7 +137,7 @@ public final class Clawbacks {
     private void reverseAgain(Checkout checkout, Step reversal, Fact fact, Context context) {
         String currency = checkout.order().currency();
         var ref = new OperationRef(OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt());
-        shard.declines().save(new Decline(ref, fact.operation, currency, fact.amount), Declines.Row.AWAITED);
+        shard.declines().save(new Decline(ref, fact.operation, currency, fact.amount), Declines.Row.MATCHED_HERE);
         reversal.waive();
         Split amount = Split.whole(fact.amount);
         context.post(

@@ -333,8 +333,16 @@ public final class Orchestrator implements SagaStateMachine {
     /** Books what the gateway says of a checkout that this shard has. */
     public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
         Context context = new Context(nowMs, outbox, effects, clawbacks, level);
+        Returns before = returnsOf(fact.checkout());
         change(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
-        refunding.restate(fact.checkout(), context);
+        // An order of release 0.2 would get a new version even if nothing that it shows had changed.
+        if (!level.atLeast(FeatureLevel.V0_4) || !before.equals(returnsOf(fact.checkout()))) {
+            refunding.restate(fact.checkout(), context);
+        }
+    }
+
+    private Returns returnsOf(String id) {
+        return Returns.of(requireNonNull(checkouts.find(id)), refundable);
     }
 
     /** Queues an entry that no saga waits for. */

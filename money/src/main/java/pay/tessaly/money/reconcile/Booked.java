@@ -14,6 +14,8 @@ import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;
@@ -44,6 +46,21 @@ public record Booked(Movement movement, String checkout, String seller) implemen
                 Booked fact = LateFact.read(item.value()).booked();
                 if (!fact.movement.type().isFailure()) {
                     action.accept(fact);
+                }
+            }
+            case Stored.DECLINE -> {
+                Declines.Saved saved = Declines.Saved.read(item.value());
+                if (saved.row() == Declines.Row.MATCHED_HERE) {
+                    Decline reversal = saved.decline();
+                    action.accept(new Booked(
+                            new Movement(
+                                    reversal.operation(),
+                                    Movement.Type.REFUND,
+                                    reversal.currency(),
+                                    reversal.amount(),
+                                    ""),
+                            reversal.ref().owner(),
+                            reversal.ref().part()));
                 }
             }
             default -> {}

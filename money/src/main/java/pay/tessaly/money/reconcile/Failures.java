@@ -76,17 +76,14 @@ record Failures(Reconciliation state) implements Declines.Booker {
     }
 
     private boolean awaitsRow(Decline decline) {
-        return rowOf(decline) == Row.AWAITED || state.isNew(Movement.failureOf(decline));
+        return state.isNew(Movement.failureOf(decline));
     }
 
     private void takeRow(Decline decline, String rowsSeller, long nowMs) {
-        Movement failure = Movement.failureOf(decline);
         OperationRef ref = decline.ref();
-        boolean unposted = state.isNew(failure);
-        if (unposted) {
-            state.record(failure, ref, rowsSeller.isEmpty() ? state.books().sellerOf(ref) : rowsSeller, nowMs);
-        }
-        declines().save(decline, unposted ? Row.TAKEN_UNPOSTED : Row.TAKEN);
+        String seller = rowsSeller.isEmpty() ? state.books().sellerOf(ref) : rowsSeller;
+        state.record(Movement.failureOf(decline), ref, seller, state.books().stepOf(ref) != null, nowMs);
+        declines().save(decline, Row.TAKEN_UNPOSTED);
     }
 
     private Row rowOf(Decline decline) {

@@ -9,8 +9,13 @@ import pay.tessaly.base.Encoder;
  *
  * @param number counts from 1 on each shard
  * @param transfer the id of the refund or payout that failed, otherwise empty
+ * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all
  */
-public record LateFact(int shard, int number, Booked booked, long bookedAtMs, String transfer) implements Encodable {
+public record LateFact(int shard, int number, Booked booked, long bookedAtMs, String transfer, boolean isSilent)
+        implements Encodable {
+    /** In the binary form it comes before the transfer, and no id is this long. */
+    private static final int SILENT = 126;
+
     /** The archive's key for it, by the gateway's id. */
     public static String key(String operation) {
         return "!late:" + operation;
@@ -25,7 +30,7 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
         booked.write(out.number(shard).number(number));
         out.number(bookedAtMs);
         if (booked.movement().type().isFailure()) {
-            out.text(transfer);
+            (isSilent ? out.number(SILENT) : out).text(transfer);
         }
     }
 
@@ -33,7 +38,13 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
-        return new LateFact(
-                shard, number, booked, in.number(), booked.movement().type().isFailure() ? in.text() : "");
+        long bookedAtMs = in.number();
+        boolean isFailure = booked.movement().type().isFailure();
+        boolean isSilent = isFailure && in.skipIf(SILENT);
+        return new LateFact(shard, number, booked, bookedAtMs, isFailure ? in.text() : "", isSilent);
+    }
+
+    LateFact announced(long nowMs) {
+        return new LateFact(shard, number, booked, nowMs, transfer, false);
     }
 }

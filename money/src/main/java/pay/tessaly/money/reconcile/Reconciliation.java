@@ -128,8 +128,12 @@ public final class Reconciliation implements Encodable {
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
         long excess = books.book(fact, parent, nowMs);
-        if (isNew(fact)) {
-            record(fact, parent, seller, nowMs);
+        Archive.Item listed = archive.find(LateFact.key(fact.id()));
+        LateFact unposted = listed == null ? null : LateFact.read(listed.value());
+        if (unposted == null) {
+            record(fact, parent, seller, false, nowMs);
+        } else if (unposted.isSilent()) {
+            archive.append(Stored.LATE_FACT, LateFact.key(fact.id()), unposted.announced(nowMs));
         }
         if (excess > 0) {
             Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
@@ -139,9 +143,9 @@ public final class Reconciliation implements Encodable {
         }
     }
 
-    void record(Movement fact, OperationRef parent, String seller, long nowMs) {
+    void record(Movement fact, OperationRef parent, String seller, boolean isSilent, long nowMs) {
         boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
-        record(new Booked(fact, checkoutOf(parent), seller), isTransfer ? parent.part() : "", nowMs);
+        record(new Booked(fact, checkoutOf(parent), seller), isTransfer ? parent.part() : "", isSilent, nowMs);
         if (fact.type().isFailure()) {
             // No row will bring it into the totals.
             countOnBothSides(fact);
@@ -162,7 +166,7 @@ public final class Reconciliation implements Encodable {
                         new Entry(kind, "", row.currency(), Split.whole(Math.abs(row.amount())), "", "", row.id()),
                         nowMs);
             }
-            record(new Booked(row, "", ""), "", nowMs);
+            record(new Booked(row, "", ""), "", false, nowMs);
         }
         return Verdict.OK;
     }
@@ -171,12 +175,12 @@ public final class Reconciliation implements Encodable {
         return books.level().atLeast(fact.type().since()) && archive.find(LateFact.key(fact.id())) == null;
     }
 
-    private void record(Booked fact, String transfer, long nowMs) {
+    private void record(Booked fact, String transfer, boolean isSilent, long nowMs) {
         lateFacts++;
         long position = archive.append(
                 Stored.LATE_FACT,
                 LateFact.key(fact.movement().id()),
-                new LateFact(shard, lateFacts, fact, nowMs, transfer));
+                new LateFact(shard, lateFacts, fact, nowMs, transfer, isSilent));
         archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 

@@ -6,6 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 
 /**
  * Every {@link Decline} that a shard has heard of since V0_4, whatever its saga was doing. An operation's success, its
@@ -16,8 +18,8 @@ public final class Declines {
     public enum Row {
         /** A saga has the operation as succeeded, or no row has come. */
         NOT_TAKEN,
-        /** Its success and its failure are posted, but its step has gone on to another attempt. */
-        AWAITED,
+        /** Its success and its failure are posted, and its step has gone on to another attempt. So this record is matched. */
+        MATCHED_HERE,
         /** It was never posted, so its failure has no entries either. */
         TAKEN_UNPOSTED,
         TAKEN;
@@ -25,7 +27,20 @@ public final class Declines {
         static final List<Row> ALL = List.of(values());
     }
 
-    public record Saved(Decline decline, Row row) {}
+    public record Saved(Decline decline, Row row) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            decline.ref().write(out);
+            out.text(decline.operation())
+                    .text(decline.currency())
+                    .number(decline.amount())
+                    .choice(row);
+        }
+
+        public static Saved read(Decoder in) {
+            return new Saved(new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL));
+        }
+    }
 
     /** The shard's reconciliation. */
     public interface Booker {
@@ -82,7 +97,7 @@ public final class Declines {
 
     public void save(Decline decline, Row row) {
         String key = key(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
-        archive.append(Stored.DECLINE, key, out -> decline.ref().write(out.choice(row)));
+        archive.append(Stored.DECLINE, key, new Saved(decline, row));
     }
 
     public boolean contains(String owner, String operation, String currency, long amount) {
@@ -95,12 +110,7 @@ public final class Declines {
 
     public @Nullable Saved find(String owner, String operation, String currency, long amount) {
         Archive.Item item = archive.find(key(owner, operation, currency, amount));
-        if (item == null) {
-            return null;
-        }
-        Decoder in = item.value();
-        Row row = in.choice(Row.ALL);
-        return new Saved(new Decline(OperationRef.read(in), operation, currency, amount), row);
+        return item == null ? null : Saved.read(item.value());
     }
 
     /** An operation with other terms is another one. No id contains a colon. */

@@ -58,13 +58,14 @@ record LateFacts(Worker worker, Callbacks callbacks) {
         });
     }
 
-    /** Its row stays in the feed, so only a callback or a read tells of this. */
+    /** Its row stays in the feed, and its failure gets one too. */
     Response failLate(Request request) {
         return act(request, Set.of(OperationType.CAPTURE, OperationType.REFUND), (operation, part) -> {
             if (part != null) {
                 throw Refusal.badRequest("an operation fails whole, so give no amount");
             }
             operation.failLate();
+            book().feed.addFailure(operation);
             if (operation.type() == OperationType.REFUND) {
                 book().log.get(operation.parent()).cover(-operation.amount());
             }

@@ -25,7 +25,9 @@ final class SettlementFeed {
 
     private final OperationLog log;
     private final OperationIds ids;
+    /** The handles of the rows' operations. That of a failure's row is negated. */
     private final List<IntArrayList> pages = new ArrayList<>();
+
     private final Long2ObjectOpenHashMap<FeedBreak.Kind> misprints = new Long2ObjectOpenHashMap<>();
     private final ArrayDeque<FeedBreak.Kind> waiting = new ArrayDeque<>();
     private final List<FeedBreak> planted = new ArrayList<>();
@@ -62,6 +64,11 @@ final class SettlementFeed {
         fixedRows = size;
     }
 
+    synchronized void addFailure(Operation failed) {
+        push(-failed.handle());
+        fixedRows = size;
+    }
+
     /** Plants the breaks in the last rows if nobody has read them yet, and otherwise in the next rows to come. */
     synchronized FeedBreak.Report plant(List<FeedBreak.Kind> kinds) {
         waiting.addAll(kinds);
@@ -82,19 +89,19 @@ final class SettlementFeed {
 
     /** The operation in a row, counting from 0, or null past the end. */
     synchronized @Nullable Operation operationAt(long row) {
-        return row < size ? log.get(handleAt(row)) : null;
+        return row < size ? log.get(Math.abs(handleAt(row))) : null;
     }
 
     byte[] csv(long afterSeq, int limit) {
         var csv = new StringBuilder(HEADER);
         for (Row row : read(afterSeq, limit)) {
-            Operation operation = log.get(row.handle);
+            Operation operation = log.get(Math.abs(row.handle));
             String currency = operation.currency();
             if (row.misprint == FeedBreak.Kind.WRONG_CURRENCY) {
                 currency = currency.equals("EUR") ? "USD" : "EUR";
             }
-            csv.append(row.seq).append(',').append(ids.id(row.handle));
-            csv.append(',').append(operation.type().label());
+            csv.append(row.seq).append(',').append(ids.id(operation.handle()));
+            csv.append(',').append(operation.type().label()).append(row.handle < 0 ? "_failure" : "");
             csv.append(',').append(quoted(operation.labels().reference()));
             csv.append(',').append(operation.parent() == 0 ? "" : ids.id(operation.parent()));
             csv.append(',').append(currency);

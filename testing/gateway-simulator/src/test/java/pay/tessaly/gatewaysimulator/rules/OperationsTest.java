@@ -188,6 +188,7 @@ class OperationsTest {
                         "chargeback_reversal 20",
                         "payout_return 4",
                         "payout_return 5",
+                        "capture_failure 70",
                         "fee 3",
                         "bank_transfer -30",
                         "reserve_hold 8");

@@ -97,7 +97,23 @@ final class Amendments {
                         new Change(figure, sign * data.path("amount").asLong())));
             }
         }
-        return changes;
+        return asShown(changes);
+    }
+
+    /** A win that is booked ahead of its chargeback doesn't show, and the chargeback then shows only what is left. */
+    private static List<Change> asShown(List<Change> booked) {
+        Map<Figure, Long> nets = new HashMap<>();
+        List<Change> shown = new ArrayList<>();
+        for (Change change : booked) {
+            long net = nets.merge(change.figure, change.amount, Long::sum);
+            long amount = change.figure.field.equals(CHARGED_BACK)
+                    ? Math.max(0, net) - Math.max(0, net - change.amount)
+                    : change.amount;
+            if (amount != 0) {
+                shown.add(new Change(change.figure, amount));
+            }
+        }
+        return shown;
     }
 
     private static Map<Figure, Long> figures(JsonNode checkout) {

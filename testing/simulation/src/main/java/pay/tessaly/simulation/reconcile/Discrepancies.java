@@ -113,7 +113,6 @@ public final class Discrepancies implements Scenario {
         JsonNode status = awaitRest();
         checkPosition(status);
         Map<String, Long> feed = feedTotals(true);
-        lateFacts.outsideFeed().forEach((currency, net) -> feed.merge(currency, net, Long::sum));
         status.path("currencies")
                 .forEach(row -> feed.putIfAbsent(row.path("currency").asString(), 0L));
         Violation.unless(
@@ -152,7 +151,8 @@ public final class Discrepancies implements Scenario {
                 .lines()
                 .skip(1)
                 .map(line -> line.split(","))
-                .filter(row -> withUnknownRows || !row[2].equals(OperationType.RESERVE_HOLD.label()))
+                .filter(row -> withUnknownRows
+                        || !(row[2].equals(OperationType.RESERVE_HOLD.label()) || row[2].endsWith("_failure")))
                 .collect(Collectors.toMap(
                         row -> row[5],
                         row -> Long.parseLong(row[6]) * LateFacts.sign(row[2]),

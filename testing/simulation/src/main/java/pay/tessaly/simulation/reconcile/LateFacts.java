@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -30,15 +30,13 @@ public final class LateFacts {
 
     private final World world;
     private final Timeline time;
-    private final Map<String, JsonNode> failed = new TreeMap<>();
-    private boolean retriesCallbacks = true;
+    private final Set<String> failed = new TreeSet<>();
 
     public LateFacts(World world) {
         this.world = world;
         time = world.time();
         time.repeat(500, world::isFaulty, this::draw);
-        // A failure has no row, so only the gateway's retries get its callback through.
-        time.repeat(3000, () -> retriesCallbacks, () -> failed.values().forEach(this::callBack));
+        time.repeat(700, world::isFaulty, this::failEarly);
     }
 
     private void draw() {
@@ -68,7 +66,7 @@ public final class LateFacts {
         }
     }
 
-    /** It picks from the journal, since an operation that fails before its success is known is only a decline. */
+    /** It picks from the journal, so the success is known. */
     private void failLate() {
         List<OperationRecord> all = succeeded()
                 .filter(each -> each.type() == OperationType.REFUND || each.type() == OperationType.CAPTURE)
@@ -87,15 +85,42 @@ public final class LateFacts {
                             .valueStream()
                             .anyMatch(entry -> isOf(chosen.id()).test(entry)
                                     && SETTLED.contains(entry.path("kind").asString()))) {
-                Response answer =
-                        world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + chosen.id() + "\"}");
-                JSON.readTree(answer.body()).path("operations").forEach(each -> failed.put(chosen.id(), each));
+                fail(chosen);
             }
         });
     }
 
-    private void callBack(JsonNode operation) {
-        world.gateway().callBack("{\"operation\": " + operation + '}');
+    /**
+     * The cluster may not have heard of the success yet, and may never. It then has no record to compare with a row that was
+     * spoiled on purpose. Release 0.3 drops such a failure.
+     */
+    private void failEarly() {
+        List<OperationRecord> all = succeeded()
+                .filter(each -> each.type() == OperationType.REFUND || each.type() == OperationType.CAPTURE)
+                .filter(each -> each.checkout() != null)
+                .toList();
+        if (all.isEmpty()
+                || world.placement()
+                        .filter(now -> now.featureLevel().atLeast(FeatureLevel.V0_4))
+                        .isEmpty()) {
+            return;
+        }
+        OperationRecord chosen = time.any(all.subList(Math.max(0, all.size() - RECENT), all.size()));
+        if (!world.gateway().control("GET", "/sim/breaks", "").bodyText().contains(chosen.id())) {
+            fail(chosen);
+        }
+    }
+
+    /** The gateway's own callback may be lost. Another may come much later. */
+    private void fail(OperationRecord chosen) {
+        Response answer = world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + chosen.id() + "\"}");
+        for (JsonNode operation : JSON.readTree(answer.body()).path("operations")) {
+            failed.add(chosen.id());
+            if (time.chance(0.3)) {
+                time.afterMs(
+                        time.between(1, 10_000), () -> world.gateway().callBack("{\"operation\": " + operation + '}'));
+            }
+        }
     }
 
     public void awaitFailures() {
@@ -103,24 +128,11 @@ public final class LateFacts {
                 !listed().stream()
                         .map(each -> each.path("gateway_operation").asString())
                         .toList()
-                        .containsAll(failed.keySet());
+                        .containsAll(failed);
                 tries++) {
-            Violation.unless(tries < 20, "some of these failures are never booked: %s", failed.values());
+            Violation.unless(tries < 20, "some of these failures are never booked: %s", failed);
             time.passMs(3000);
         }
-        retriesCallbacks = false;
-    }
-
-    /** What the failures add to the feed's total, by currency. */
-    Map<String, Long> outsideFeed() {
-        Map<String, Long> sums = new TreeMap<>();
-        failed.values()
-                .forEach(each -> sums.merge(
-                        each.path("currency").asString(),
-                        each.path("amount").asLong()
-                                * (each.path("type").asString().equals("capture") ? -1 : 1),
-                        Long::sum));
-        return sums;
     }
 
     Stream<OperationRecord> unknownRows() {
@@ -152,11 +164,11 @@ public final class LateFacts {
                         .sum();
                 if (family.stream()
                         .anyMatch(each ->
-                                each.type() == OperationType.CHARGEBACK_REVERSAL || failed.containsKey(each.id()))) {
+                                each.type() == OperationType.CHARGEBACK_REVERSAL || failed.contains(each.id()))) {
                     cameBack.add(leg);
                 }
                 family.stream()
-                        .filter(each -> each.type().isStartedByGateway() || failed.containsKey(each.id()))
+                        .filter(each -> each.type().isStartedByGateway() || failed.contains(each.id()))
                         .forEach(each -> causes.add(leg + ' ' + each.id()));
                 if (kept < 0
                         || (kept > 0 && cameBack.contains(leg) && isCompensated(requireNonNull(capture.checkout())))) {
@@ -246,6 +258,9 @@ public final class LateFacts {
 
     /** Which way a row's amount counts. */
     static int sign(String type) {
-        return Set.of("refund", "payout", "chargeback", "fee").contains(type) ? -1 : 1;
+        return Set.of("refund", "payout", "chargeback", "fee", "capture_failure")
+                        .contains(type)
+                ? -1
+                : 1;
     }
 }
