@@ -84,14 +84,20 @@ public final class Server {
         gatewayCapacity = new GatewayCapacity(host.loops().getFirst().nowMs());
         meters = new NodeMeters(host);
         node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine);
+        String self = config.node().self().name();
         watch = config.node().clusterSettings() instanceof GatewaySettings clusterSettings
-                ? new GatewayWatch(clusterSettings, node.reactors().getFirst(), endpoints.apply(0), config.gatewayKey())
+                ? new GatewayWatch(
+                                clusterSettings,
+                                node.reactors().getFirst(),
+                                self,
+                                endpoints.apply(0),
+                                config.gatewayKey())
                         .start()
                 : null;
         GatewayProfile declared = config.gatewayProfile();
         if (declared != null) {
             Reactor first = node.reactors().getFirst();
-            first.loop().execute(() -> ProfileInForce.share(first, declared));
+            first.loop().execute(() -> ProfileInForce.share(first, self, declared));
         }
         routes = Routes.of(
                 config,

@@ -107,9 +107,11 @@ record Adapter(HttpGateway.Endpoint endpoint, String key, GatewayProfile profile
 
     /** What a read of the authorization lists for this capture. */
     List<JsonNode> listed(Order capture, JsonNode authorization) {
-        return read(authorization)
-                .path("captures")
-                .valueStream()
+        JsonNode captures = read(authorization).path("captures");
+        Breach.unless(
+                captures.isArray(),
+                () -> "a read of an authorization lacks the list `captures`, which it needs even if that is empty");
+        return captures.valueStream()
                 .filter(each -> each.path("reference").asString("").equals(capture.reference()))
                 .map(capture::own)
                 .toList();

@@ -28,8 +28,9 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
         if (!profile().promisesBounds()) {
             return UNBOUNDED;
         }
-        Parallel.times(samples, () -> {
-            Order order = sandbox.authorization();
+        Supplier<Order> orders = sandbox.ordersInTurn(adapter);
+        Parallel.times(count(), () -> {
+            Order order = orders.get();
             JsonNode made = adapter.make(order);
             sleepUntil(nowMs() + profile().searchLagMs());
             Breach.unless(
@@ -39,7 +40,7 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
             return made;
         });
         return Finding.passed(
-                "%d operations showed within %d ms".formatted(samples, profile().searchLagMs()));
+                "%d operations showed within %d ms".formatted(count(), profile().searchLagMs()));
     }
 
     Finding listsCaptures() {
@@ -49,6 +50,7 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
         Parallel.times(samples, () -> {
             JsonNode hold = hold();
             Order order = sandbox.capture(hold, AMOUNT);
+            Breach.unless(adapter.listed(order, hold).isEmpty(), () -> "a capture was listed before it was sent");
             JsonNode made = adapter.make(order);
             Breach.unless(
                     !adapter.listed(order, hold).isEmpty(),
@@ -61,8 +63,9 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
     /** A key that stored an error is checked too, since a replay after that must not run as new either. */
     Finding keyTtl() {
         long ageMs = Math.min(watchMs, keyTtlMs / 2);
-        Parallel.times(samples, () -> {
-            Order order = sandbox.authorization();
+        Supplier<Order> orders = sandbox.ordersInTurn(adapter);
+        Parallel.times(count(), () -> {
+            Order order = orders.get();
             long firstUsedMs = nowMs();
             Response first = adapter.send(order);
             sleepUntil(firstUsedMs + ageMs);
@@ -73,7 +76,12 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
                             .formatted(madeBy(order, first), nowMs() - firstUsedMs, madeBy(order, again)));
             return again;
         });
-        return Finding.passed("%d keys were kept for %d ms, of %d".formatted(samples, ageMs, keyTtlMs));
+        return Finding.passed("%d keys were kept for %d ms, of %d".formatted(count(), ageMs, keyTtlMs));
+    }
+
+    /** Enough for each of the calls. */
+    private int count() {
+        return Math.max(samples, Sandbox.CALLS);
     }
 
     private static String madeBy(Order order, Response answer) {
@@ -143,7 +151,7 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
     }
 
     private JsonNode hold() {
-        return adapter.expect("succeeded", sandbox.authorization(), "an authorization of --token");
+        return sandbox.hold(adapter);
     }
 
     private GatewayProfile profile() {

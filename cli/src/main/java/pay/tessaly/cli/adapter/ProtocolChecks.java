@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.HttpSettlements;
@@ -30,6 +31,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
 
     Finding rejections() {
         expectStatus(404, adapter.get("/v1/operations/op_none"), "a read of an unknown id");
+        Breach.unless(adapter.search(sandbox.authorization()).isEmpty(), () -> "a search found an unused reference");
         int status = Adapter.eventually(
                         "an answer to a bad request",
                         () -> Optional.of(adapter.send(sandbox.authorization().with("amount", -1)))
@@ -69,10 +71,15 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         return Finding.passed("a decline is an operation with a code");
     }
 
-    /** The copies race, as those of two leaders do. */
     Finding idempotency() {
-        return Adapter.eventually("a key that stored no error", () -> {
-            Order order = sandbox.authorization();
+        IntStream.range(0, Sandbox.CALLS).forEach(this::race);
+        return Finding.passed(COPIES + " copies at once make one operation, for each of the calls");
+    }
+
+    /** The copies race, as those of two leaders do. One more comes after them. */
+    private void race(int call) {
+        Adapter.eventually("a key that stored no error", () -> {
+            Order order = sandbox.order(call, adapter);
             List<Response> answers = Parallel.times(COPIES, () -> adapter.send(order));
             if (answers.stream().allMatch(Adapter::isStoredError)) {
                 return Optional.empty();
@@ -84,9 +91,18 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
                     .map(answer -> Adapter.operationIn(answer, order).path("id"))
                     .distinct()
                     .count();
-            Breach.unless(made == 1, () -> "%d copies with one key made %d operations".formatted(COPIES, made));
-            expectStatus(422, adapter.send(order.with("amount", AMOUNT + 1)), "a used key with another amount");
-            return Optional.of(Finding.passed(COPIES + " copies at once make one operation"));
+            Breach.unless(
+                    made == 1,
+                    () -> "%d copies with one key made %d operations at %s".formatted(COPIES, made, order.path()));
+            JsonNode id = Adapter.operationIn(answers.getFirst(), order).path("id");
+            Breach.unless(
+                    Adapter.operationIn(adapter.send(order), order).path("id").equals(id),
+                    () -> "a later copy with the same key made another operation at " + order.path());
+            Order other = order.body().has("amount")
+                    ? order.with("amount", order.body().path("amount").asLong() + 1)
+                    : order.with("authorization", hold().path("id"));
+            expectStatus(422, adapter.send(other), "a used key with another body at " + order.path());
+            return Optional.of(id);
         });
     }
 
@@ -174,7 +190,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     }
 
     private JsonNode hold() {
-        return adapter.expect("succeeded", sandbox.authorization(), "an authorization of --token");
+        return sandbox.hold(adapter);
     }
 
     private static void expectStatus(int status, Response answer, String what) {

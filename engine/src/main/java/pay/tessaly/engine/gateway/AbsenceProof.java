@@ -84,6 +84,21 @@ public final class AbsenceProof {
         });
     }
 
+    /** For a caller that paces itself: makes a round's requests for canaries, and then its search. An unanswered one ends the round. */
+    void afterCanaries(long madeByMs, Runnable search) {
+        if (!awaitsCanary(madeByMs)) {
+            search.run();
+            return;
+        }
+        long askedMs = dispatcher.loop().nowMs();
+        searchCanary(answer -> {
+            dispatcher.scheduler().observeUnqueued(answer, askedMs);
+            if (dispatcher.mayCall() && (answer.isOperation() || missed)) {
+                afterCanaries(madeByMs, search);
+            }
+        });
+    }
+
     /** The id of an operation that the feed has under the reference, or null. */
     public @Nullable String settledOperation() {
         String reference = dispatcher.feed().references().reference(ref);

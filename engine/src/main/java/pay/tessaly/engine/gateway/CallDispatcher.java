@@ -104,7 +104,7 @@ public final class CallDispatcher {
         add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())).startAfter(0);
     }
 
-    /** @param listener gets each checkout whose authorization may have run twice, just before its outcome is proposed */
+    /** @param listener gets each checkout whose authorization may have run twice, as its outcome is proposed or its call ends */
     void onPossibleTwin(Consumer<String> listener) {
         onPossibleTwin = listener;
     }
@@ -165,6 +165,10 @@ public final class CallDispatcher {
         briefings.settled(ref);
         InFlightCall inFlightCall = find(ref);
         if (inFlightCall != null) {
+            if (inFlightCall.proposed == null) {
+                // It has ended by a challenge, or by an earlier leader's word.
+                noteTwin(inFlightCall);
+            }
             open.remove(inFlightCall);
             if (ref.kind() == OperationRef.Kind.VOID) {
                 openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
@@ -243,13 +247,17 @@ public final class CallDispatcher {
     void report(InFlightCall inFlightCall, Outcome outcome) {
         if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.proposed == null) {
             inFlightCall.proposed = outcome;
-            if (inFlightCall.mayHaveRunTwice()) {
-                onPossibleTwin.accept(outcome.ref().owner());
-            }
+            noteTwin(inFlightCall);
         }
         if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
             gatherer.release(inFlightCall);
             commit(Command.settle(outcome.readableAt(level.get())));
+        }
+    }
+
+    private void noteTwin(InFlightCall inFlightCall) {
+        if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.mayHaveRunTwice()) {
+            onPossibleTwin.accept(inFlightCall.ref().owner());
         }
     }
 

@@ -107,7 +107,7 @@ final class CallSafety {
         replayUntilMs = Long.MIN_VALUE;
         if (provableAtMs != NEVER) {
             provableAtMs += profile.untilVisibleMs() - before.untilVisibleMs();
-            provableAtMs += neededSearch == profile.needsSearch(kind) ? 0 : searchMarginMs();
+            provableAtMs += neededSearch == profile.needsSearch(kind) ? 0 : profile.searchMarginMs(kind);
         }
     }
 
@@ -119,7 +119,7 @@ final class CallSafety {
         if (profile.promisesBounds() || !profile.needsSearch(kind)) {
             barred = true;
             ending = Outcome.Result.DECLINED;
-            provableAtMs = nowMs + searchMarginMs();
+            provableAtMs = nowMs + profile.searchMarginMs(kind);
         }
     }
 
@@ -366,10 +366,6 @@ final class CallSafety {
 
     private long lagMs() {
         return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
-    }
-
-    private long searchMarginMs() {
-        return profile.needsSearch(kind) ? Math.max(lagMs(), GatewayProfile.TOLERATED_SEARCH_LAG_MS) : 0;
     }
 
     private boolean mayHaveRun() {

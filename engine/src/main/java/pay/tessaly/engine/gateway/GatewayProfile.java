@@ -84,6 +84,10 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
                 promisesBounds && other.promisesBounds);
     }
 
+    GatewayProfile withoutListedCaptures() {
+        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds);
+    }
+
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */
     public long extraWaitMs() {
         return Math.max(0, untilVisibleMs() - STANDARD.untilVisibleMs());
@@ -105,6 +109,11 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
      */
     long replayWindowMs(long keyTtlMs) {
         return Math.min(keyTtlMs / 2, keyTtlMs - untilVisibleMs());
+    }
+
+    /** How long a search for something that moves money is given to catch up. */
+    long searchMarginMs(OperationRef.Kind kind) {
+        return needsSearch(kind) ? Math.max(searchLagMs, TOLERATED_SEARCH_LAG_MS) : 0;
     }
 
     /** Whether only the search, which lags, can show this kind of operation. */

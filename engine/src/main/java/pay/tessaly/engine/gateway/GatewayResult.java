@@ -56,6 +56,10 @@ public sealed interface GatewayResult {
         return this instanceof Decided || this instanceof Pending;
     }
 
+    default boolean isSuccess() {
+        return this instanceof Decided decided && decided.succeeded();
+    }
+
     /** Whether the gateway has dealt with the request. */
     default boolean isAnswer() {
         return result() != Meters.CallResult.NO_ANSWER && !(this instanceof Throttled);

@@ -3,6 +3,8 @@ package pay.tessaly.engine.gateway;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.CallCounts.State;
@@ -19,6 +21,8 @@ import pay.tessaly.money.saga.OperationRef;
  * tells that what became of them.
  */
 public final class GatewayScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayScheduler.class);
+
     /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
     public static final long MIN_KEY_TTL_MS = 40_000;
 
@@ -61,7 +65,13 @@ public final class GatewayScheduler {
     }
 
     private void setKeyTtl(long keyTtlMs) {
-        safeWindowMs = gateway.profile().replayWindowMs(keyTtlMs);
+        long windowMs = gateway.profile().replayWindowMs(keyTtlMs);
+        if (windowMs <= 0 && windowMs != safeWindowMs) {
+            LOG.warn(
+                    "the shortest --gateway-key-ttl of any node, {} s, is too short for the weakest --gateway-profile, so a call is sent again only once its last copy is outwaited",
+                    keyTtlMs / 1000);
+        }
+        safeWindowMs = windowMs;
         timeouts.setKeysOutlastCalls(safeWindowMs > LONG_WINDOW_MS);
     }
 

@@ -49,7 +49,11 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         return founded == null ? addresses : List.of(founded.split(","));
     }
 
-    /** The cluster keeps the shortest that any node was given, since too short a time only costs searches. */
+    SharedTerm<Long> keyTtl() {
+        return new SharedTerm<>(KEY_TTL, keyTtlMs, Long::valueOf, String::valueOf, Math::min);
+    }
+
+    /** The shorter holds, since too short a time only costs searches and waits. */
     public static long agreedKeyTtlMs(long ownMs, Map<String, String> clusterSettings) {
         String agreed = clusterSettings.get(KEY_TTL);
         return agreed == null ? ownMs : Math.min(ownMs, Long.parseLong(agreed));

@@ -30,17 +30,28 @@ public final class GatewayWatch {
 
     private final GatewaySettings clusterSettings;
     private final Reactor reactor;
+    private final String self;
     private final List<GatewayIdentity> identities;
     private boolean ticked;
 
     /** @param endpoints one for each gateway, on this reactor */
     public GatewayWatch(
-            GatewaySettings clusterSettings, Reactor reactor, List<HttpGateway.Endpoint> endpoints, String key) {
+            GatewaySettings clusterSettings,
+            Reactor reactor,
+            String self,
+            List<HttpGateway.Endpoint> endpoints,
+            String key) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
+        this.self = self;
         identities = IntStream.range(0, endpoints.size())
                 .mapToObj(place -> new GatewayIdentity(
-                        clusterSettings, place, endpoints.get(place), key, this::configure, this::report))
+                        clusterSettings,
+                        place,
+                        endpoints.get(place),
+                        key,
+                        (name, value) -> configure(reactor, name, value),
+                        this::report))
                 .toList();
     }
 
@@ -73,6 +84,7 @@ public final class GatewayWatch {
 
     private void awaitFounding() {
         if (reactor.view().hasPlacement() && reactor.view().placement().isFounded()) {
+            clusterSettings.keyTtl().keep(reactor, self);
             tick();
             reactor.loop().every(TICK_MS, this::tick);
         } else {
@@ -83,14 +95,13 @@ public final class GatewayWatch {
     private void tick() {
         Placement placement = reactor.view().placement();
         Map<String, String> settings = placement.settings();
-        boolean offers = reactor.loop().random().nextInt(placement.members().size()) < OFFERS_PER_TICK;
         long agreedMs = GatewaySettings.agreedKeyTtlMs(clusterSettings.keyTtlMs(), settings);
         if (!ticked && agreedMs < clusterSettings.keyTtlMs()) {
-            LOG.warn("another node was given a shorter --gateway-key-ttl, so this one uses {} s too", agreedMs / 1000);
+            LOG.warn(
+                    "another node was given a shorter --gateway-key-ttl, so this one uses {} s too, until all have restarted with more",
+                    agreedMs / 1000);
         }
-        if ((offers || !ticked) && !Long.toString(agreedMs).equals(settings.get(GatewaySettings.KEY_TTL))) {
-            configure(GatewaySettings.KEY_TTL, Long.toString(agreedMs));
-        }
+        boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, placement.featureLevel(), offers));
         ticked = true;
     }
@@ -108,7 +119,15 @@ public final class GatewayWatch {
         }
     }
 
-    private void configure(String name, String value) {
+    /** Whether it is this node's turn to write a setting that any node could. */
+    static boolean offers(Reactor reactor) {
+        return reactor.loop()
+                        .random()
+                        .nextInt(reactor.view().placement().members().size())
+                < OFFERS_PER_TICK;
+    }
+
+    static void configure(Reactor reactor, String name, String value) {
         var command = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), name, value);
         reactor.router().write(Shard.DIRECTORY_ID, command, _ -> {});
     }

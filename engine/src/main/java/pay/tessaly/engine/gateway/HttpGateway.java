@@ -41,6 +41,7 @@ public final class HttpGateway implements Gateway {
     private final References references;
     private final CallTimeouts timeouts;
     private final Supplier<GatewayProfile> profile;
+    private boolean listsCaptures = true;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
     public HttpGateway(List<Endpoint> endpoints, String key, References references, CallTimeouts timeouts) {
@@ -63,7 +64,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public GatewayProfile profile() {
-        return profile.get();
+        return listsCaptures ? profile.get() : profile.get().withoutListedCaptures();
     }
 
     @Override
@@ -158,6 +159,15 @@ public final class HttpGateway implements Gateway {
     private GatewayResult pickCapture(GatewayCall call, byte[] authorization) {
         if (!HttpAnswers.operation(authorization).id().equals(call.subject())) {
             return GatewayResult.Nothing.MISMATCH;
+        }
+        if (!Json.MAPPER.readTree(authorization).path("captures").isArray()) {
+            // It may mean that there are none, or that the adapter never lists any.
+            if (listsCaptures) {
+                LOG.warn(
+                        "an authorization lacks the array `captures`, which lists_captures promises, so captures in doubt are searched for until this node restarts");
+            }
+            listsCaptures = false;
+            return GatewayResult.Nothing.NO_ANSWER;
         }
         String reference = references.reference(call.ref());
         return pick(

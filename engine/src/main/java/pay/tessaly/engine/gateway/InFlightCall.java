@@ -263,21 +263,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         return !over && origin == CallSafety.Origin.NOBODY && outcome.equals(proposed);
     }
 
-    /**
-     * If an attempt gave the money back unseen, every later one is declined. So each decline searches for one attempt so
-     * far: the 1st, the 1st and 2nd, the 1st to 4th and so on, which comes back to each for as long as it takes.
-     */
     private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
         OperationRef ref = call.ref();
-        int attempt = ref.attempt() - Integer.highestOneBit(ref.attempt()) + 1;
-        var earlier = new GatewayCall(
-                new OperationRef(kind, ref.owner(), ref.part(), attempt),
-                call.sinceMs(),
-                call.amount(),
-                call.currency(),
-                call.subject(),
-                call.reason());
-        dispatcher.scheduler().gateway().search(earlier, gatewayResult -> {
+        dispatcher.scheduler().gateway().search(EarlierAttempt.of(call), gatewayResult -> {
             dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
             dispatcher.report(

@@ -5,19 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cluster.directory.DirectoryCommand;
-import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
- * The profile that one reactor goes by: only what both its node's own and the cluster's promise. A node that is given one
- * makes it the cluster's, once after each start. So a node whose flag was forgotten doesn't fall back to the standard
- * promises, a weaker profile holds everywhere as soon as one node has it, and a stronger one once all have.
+ * The profile that one reactor goes by: only what both its node's own and the cluster's promise. So a node whose flag was
+ * forgotten doesn't fall back to the standard promises. {@link SharedTerm} says how the cluster's changes.
  */
 public final class ProfileInForce implements Supplier<GatewayProfile> {
     private static final String SETTING = "gateway-profile";
-    private static final long OFFER_EVERY_MS = 250;
 
     private final Reactor reactor;
     private final @Nullable GatewayProfile own;
@@ -35,24 +30,19 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
         String latest = reactor.view().placement().settings().get(SETTING);
         if (latest != null && !latest.equals(shared)) {
             shared = latest;
-            GatewayProfile clusters = GatewayProfile.parse(latest.getBytes(UTF_8));
+            GatewayProfile clusters = parse(latest);
             inForce = own == null ? clusters : own.and(clusters);
         }
         return inForce;
     }
 
-    /** Offers it until the cluster has taken it. */
-    public static void share(Reactor reactor, GatewayProfile own) {
-        Runnable later = () -> reactor.loop().schedule(OFFER_EVERY_MS, () -> share(reactor, own));
-        if (!reactor.view().hasPlacement() || !reactor.view().placement().isFounded()) {
-            later.run();
-        } else if (!own.toJson().equals(reactor.view().placement().settings().get(SETTING))) {
-            var command = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), SETTING, own.toJson());
-            reactor.router().write(Shard.DIRECTORY_ID, command, answer -> {
-                if (!(answer instanceof Answer.Ok)) {
-                    later.run();
-                }
-            });
-        }
+    /** Plays the node's part in the cluster's profile from now on. */
+    public static void share(Reactor reactor, String self, GatewayProfile own) {
+        new SharedTerm<>(SETTING, own, ProfileInForce::parse, GatewayProfile::toJson, GatewayProfile::and)
+                .keep(reactor, self);
+    }
+
+    private static GatewayProfile parse(String json) {
+        return GatewayProfile.parse(json.getBytes(UTF_8));
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -17,12 +18,19 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 final class SpareHold {
     private static final String REASON = "spare_hold";
 
-    /** After that the capture stays a break. An earlier leader's refund, under a forgotten key, would decline them all. */
-    private static final int MAX_REFUND_KEYS = 20;
+    /** A refund gets this many keys at the watch's pace, and then one for each pause. */
+    private static final int PROMPT_KEYS = 20;
+
+    private static final long PAUSE_MS = 60_000;
+
+    /** This long after its checkout, a capture whose refunds are all declined stays a break. A chargeback may have taken its money. */
+    private static final long GIVE_UP_MS = 7 * 24 * 3_600_000L;
 
     private final CallDispatcher dispatcher;
     private final String hold;
-    private boolean voided;
+    private long voidedMs = Long.MAX_VALUE;
+    private long pausedUntilMs = Long.MIN_VALUE;
+    private @Nullable AbsenceProof absence;
     private int leg;
     private int attempt = 1;
     private boolean busy;
@@ -39,52 +47,89 @@ final class SpareHold {
 
     /** Goes on until an answer brings no progress. Until the checkout is final, it may yet count a capture as its own. */
     void proceed(Checkout checkout) {
-        if (busy) {
+        if (busy || dispatcher.loop().nowMs() < pausedUntilMs) {
             return;
         }
-        if (!voided) {
-            undo(checkout, Kind.VOID, hold, 0, () -> voided = true);
+        if (voidedMs == Long.MAX_VALUE) {
+            undo(
+                    checkout,
+                    Kind.VOID,
+                    hold,
+                    0,
+                    () -> voidedMs = dispatcher.loop().nowMs());
         } else if (checkout.order().manualCapture() || leg == checkout.order().legCount()) {
             released = true;
         } else if (checkout.isFinal()) {
-            GatewayCall capture = checkout.steps().firstCapture(leg, hold, 0);
-            ask(gateway()::lookUp, capture, found -> onCapture(checkout, capture, found));
+            lookForCapture(checkout);
         }
     }
 
-    private void onCapture(Checkout checkout, GatewayCall capture, GatewayResult found) {
-        if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, String _, long _)
-                && succeeded
-                && !operation.equals(checkout.steps().capture(leg).operation())
-                && attempt <= MAX_REFUND_KEYS) {
-            undo(checkout, Kind.REVERSAL, operation, capture.amount(), () -> leg++);
-        } else if (found instanceof GatewayResult.Decided
-                || found == GatewayResult.Nothing.NOT_FOUND
-                || found == GatewayResult.Nothing.REFERENCE_TAKEN) {
-            leg++;
-            attempt = 1;
-            proceed(checkout);
-        }
+    private void lookForCapture(Checkout checkout) {
+        GatewayCall capture = checkout.steps().firstCapture(leg, hold, 0);
+        AbsenceProof proof = absence == null ? dispatcher.absenceProof(capture.ref()) : absence;
+        absence = proof;
+        long provableMs = voidedMs + gateway().profile().searchMarginMs(Kind.CAPTURE);
+        boolean isLateEnough = dispatcher.loop().nowMs() >= provableMs;
+        proof.afterCanaries(
+                voidedMs,
+                () -> ask(gateway()::lookUp, capture, found -> {
+                    if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, String _, long _)
+                            && succeeded
+                            && !operation.equals(checkout.steps().capture(leg).operation())) {
+                        undo(checkout, Kind.REVERSAL, operation, capture.amount(), this::nextLeg);
+                    } else if (found instanceof GatewayResult.Decided
+                            || ((found == GatewayResult.Nothing.NOT_FOUND
+                                            || found == GatewayResult.Nothing.REFERENCE_TAKEN)
+                                    && isLateEnough
+                                    && proof.vouchedMs() >= voidedMs)) {
+                        nextLeg();
+                        proceed(checkout);
+                    }
+                }));
     }
 
-    /** A key is kept until it fails, so that a replay shows what became of a pending operation. */
+    private void nextLeg() {
+        leg++;
+        attempt = 1;
+        absence = null;
+    }
+
+    /**
+     * A key is kept until it fails, so that a replay shows what became of a pending operation. A refund that succeeded unseen
+     * has every later one declined, so each decline searches for {@link EarlierAttempt one}.
+     */
     private void undo(Checkout checkout, Kind kind, String subject, long amount, Runnable onSuccess) {
         String name = "spare-" + UUID.nameUUIDFromBytes(subject.getBytes(UTF_8));
         var ref = new OperationRef(kind, checkout.key(), name, attempt);
         var call = new GatewayCall(ref, 0, amount, checkout.order().currency(), subject, REASON);
+        Runnable done = () -> {
+            attempt = 1;
+            onSuccess.run();
+            proceed(checkout);
+        };
         ask(gateway()::send, call, answer -> {
-            if (answer instanceof GatewayResult.Decided decided && decided.succeeded()) {
-                attempt = 1;
-                onSuccess.run();
-                proceed(checkout);
+            if (answer.isSuccess()) {
+                done.run();
             } else if (answer instanceof GatewayResult.Decided || answer == GatewayResult.Nothing.KEY_SPOILED) {
-                attempt++;
+                pausedUntilMs = ++attempt > PROMPT_KEYS ? dispatcher.loop().nowMs() + PAUSE_MS : Long.MIN_VALUE;
+            }
+            if (kind == Kind.REVERSAL && answer instanceof GatewayResult.Decided && !answer.isSuccess()) {
+                ask(gateway()::search, EarlierAttempt.of(call), earlier -> {
+                    if (earlier.isSuccess()
+                            || (attempt > PROMPT_KEYS
+                                    && dispatcher.loop().wallMs() - checkout.changedAtMs() > GIVE_UP_MS)) {
+                        done.run();
+                    }
+                });
             }
         });
     }
 
     private void ask(
             BiConsumer<GatewayCall, Consumer<GatewayResult>> request, GatewayCall call, Consumer<GatewayResult> then) {
+        if (busy) {
+            return;
+        }
         long askedMs = dispatcher.loop().nowMs();
         busy = true;
         request.accept(call, answer -> {

@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
@@ -27,17 +28,24 @@ public final class SpareHolds {
     /** A key that was only sent again gets one search, late enough for a copy and a search that are both far behind. */
     private static final long TWIN_WATCH_MS = 180_000;
 
-    /** In an outage most keys are sent again, and a search for each would prolong it. The rest go unwatched. */
-    private static final int MAX_TWIN_WATCHES = 1000;
+    /** A search that stays behind prolongs a watch, up to this. */
+    private static final long LONGEST_WATCH_MS = 4 * WATCH_MS;
 
+    /** The searches of a pass are these shares of all watches at least, so that no backlog grows without end. */
+    private static final int PASSES_FOR_ALL = 60;
+
+    private static final int BUSY_PASSES_FOR_ALL = 900;
     private static final long PASS_EVERY_MS = 1000;
     private static final long MIN_PAUSE_MS = 10_000;
-    private static final int MAX_SEARCHES_PER_PASS = 100;
+    private static final int SEARCHES_PER_PASS = 100;
 
     private static final class Watch {
         final long sinceMs;
         final Map<String, SpareHold> found = new HashMap<>();
         long dueMs;
+
+        @Nullable
+        AbsenceProof absence;
 
         Watch(long nowMs) {
             sinceMs = nowMs;
@@ -48,7 +56,6 @@ public final class SpareHolds {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Map<String, Watch> watches = new HashMap<>();
-    private int twinsThisPass;
     private long nextPassMs = Long.MIN_VALUE;
 
     public SpareHolds(Orchestrator orchestrator, CallDispatcher dispatcher) {
@@ -58,10 +65,8 @@ public final class SpareHolds {
     }
 
     private void watchForTwin(String id) {
-        if (orchestrator.level().atLeast(FeatureLevel.V0_3)
-                && orchestrator.watchedHolds().size() + twinsThisPass < MAX_TWIN_WATCHES) {
-            twinsThisPass++;
-            dispatcher.leader().propose(new CheckoutCommand.WatchHold(id));
+        if (orchestrator.level().atLeast(FeatureLevel.V0_3)) {
+            dispatcher.commit(new CheckoutCommand.WatchHold(id));
         }
     }
 
@@ -71,9 +76,10 @@ public final class SpareHolds {
             return;
         }
         nextPassMs = nowMs + PASS_EVERY_MS;
-        twinsThisPass = 0;
         watches.keySet().retainAll(orchestrator.watchedHolds());
-        int room = dispatcher.scheduler().capacity().mustQueue(Priority.TRANSFER) ? 1 : MAX_SEARCHES_PER_PASS;
+        int room = dispatcher.scheduler().capacity().mustQueue(Priority.TRANSFER)
+                ? 1 + watches.size() / BUSY_PASSES_FOR_ALL
+                : SEARCHES_PER_PASS + watches.size() / PASSES_FOR_ALL;
         for (String id : orchestrator.watchedHolds()) {
             Watch watch = watches.computeIfAbsent(id, _ -> new Watch(nowMs));
             if (watch.dueMs <= nowMs && room > 0) {
@@ -93,33 +99,43 @@ public final class SpareHolds {
         Order order = checkout.order();
         Step own = checkout.steps().authorization();
         boolean gaveKeyUp = own.attempt() > 1 || own.operation().isEmpty();
-        if (!gaveKeyUp && askedMs < watch.sinceMs + TWIN_WATCH_MS) {
-            watch.dueMs = watch.sinceMs + TWIN_WATCH_MS;
+        GatewayProfile profile = dispatcher.scheduler().gateway().profile();
+        long twinWatchMs = TWIN_WATCH_MS + profile.extraWaitMs();
+        if (!gaveKeyUp && askedMs < watch.sinceMs + twinWatchMs) {
+            watch.dueMs = watch.sinceMs + twinWatchMs;
             return;
         }
+        long endMs = watch.sinceMs + (gaveKeyUp || !profile.promisesBounds() ? WATCH_MS : twinWatchMs);
         GatewayCall call = own.call(Kind.AUTHORIZATION, id, "", order.total(), order.currency(), "");
-        dispatcher.scheduler().gateway().searchAll(call, (gatewayResult, holds) -> {
-            dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
-            if (!dispatcher.mayCall()
-                    || !(gatewayResult.isOperation()
-                            || gatewayResult == GatewayResult.Nothing.NOT_FOUND
-                            || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
-                return;
-            }
-            List<SpareHold> spare = holds.stream()
-                    .filter(hold -> !hold.equals(own.operation()))
-                    .map(hold -> watch.found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, hold)))
-                    .filter(hold -> !hold.isReleased())
-                    .toList();
-            long watchedMs = askedMs - watch.sinceMs;
-            if (!spare.isEmpty()) {
-                dispatcher.scheduler().meters().log().lateOperation(call.ref());
-                spare.forEach(hold -> hold.proceed(checkout));
-            } else if (watchedMs >= WATCH_MS || !gaveKeyUp) {
-                dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
-            } else {
-                watch.dueMs = watch.sinceMs + Math.min(WATCH_MS, 3 * watchedMs);
-            }
-        });
+        AbsenceProof absence = watch.absence == null ? dispatcher.absenceProof(call.ref()) : watch.absence;
+        watch.absence = absence;
+        absence.afterCanaries(
+                endMs - profile.searchLagMs(),
+                () -> dispatcher.scheduler().gateway().searchAll(call, (gatewayResult, holds) -> {
+                    dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
+                    if (!dispatcher.mayCall()
+                            || !(gatewayResult.isOperation()
+                                    || gatewayResult == GatewayResult.Nothing.NOT_FOUND
+                                    || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
+                        return;
+                    }
+                    List<SpareHold> spare = holds.stream()
+                            .filter(hold -> !hold.equals(own.operation()))
+                            .map(hold -> watch.found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, hold)))
+                            .filter(hold -> !hold.isReleased())
+                            .toList();
+                    long watchedMs = askedMs - watch.sinceMs;
+                    if (!spare.isEmpty()) {
+                        dispatcher.scheduler().meters().log().lateOperation(call.ref());
+                        spare.forEach(hold -> hold.proceed(checkout));
+                    } else if (askedMs < endMs) {
+                        watch.dueMs = Math.min(endMs, watch.sinceMs + 3 * watchedMs);
+                    } else if (watchedMs >= LONGEST_WATCH_MS
+                            || (absence.vouchedMs() >= endMs
+                                    && (gatewayResult.isOperation()
+                                            || own.operation().isEmpty()))) {
+                        dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
+                    }
+                }));
     }
 }

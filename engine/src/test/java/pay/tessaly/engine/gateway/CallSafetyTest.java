@@ -85,6 +85,23 @@ class CallSafetyTest {
     }
 
     @Test
+    void keysThatAreKeptTooBrieflyGetOneCopyOnceTheLastIsOutwaited() {
+        GatewayProfile slow = new GatewayProfile(60_000, 2000, true, true);
+        long windowMs = slow.replayWindowMs(60_000);
+        CallSafety safety = new CallSafety(slow, Kind.PAYOUT, 0, windowMs, Origin.NOBODY).firstUsed();
+        safety.onSent(new GatewayResult.Throttled(0), 0);
+        safety.onLookedUp(NOT_FOUND, 1000, 1000, windowMs, 1000);
+        assertThat(safety.trySend(1000)).as("after a copy that did nothing").isTrue();
+
+        safety.onSent(NO_ANSWER, 6000);
+        assertThat(safety.trySend(6000)).isFalse();
+        safety.onLookedUp(NOT_FOUND, 64_000, 64_000, windowMs, 64_000);
+        assertThat(safety.trySend(64_000)).isFalse();
+        safety.onLookedUp(NOT_FOUND, 65_000, 65_000, windowMs, 65_000);
+        assertThat(safety.trySend(65_000)).isTrue();
+    }
+
+    @Test
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
         CallSafety inherited = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.EARLIER_LEADER);
         CallSafety restored = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.LOST_CLUSTER);

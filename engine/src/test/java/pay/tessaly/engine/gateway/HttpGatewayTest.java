@@ -68,6 +68,19 @@ class HttpGatewayTest {
     }
 
     @Test
+    void capturesAreSearchedForOnceAnAuthorizationLacksTheirList() {
+        Response unlisted = answer(200, "{\"id\": \"op_hold\", \"operations\": []}");
+
+        ask(unlisted, (gateway, then) -> {
+            gateway.lookUp(CALL, first -> assertThat(first).isEqualTo(NO_ANSWER));
+            assertThat(gateway.profile().listsCaptures()).isFalse();
+            gateway.lookUp(CALL, then);
+        });
+
+        assertThat(targets).containsExactly("/v1/operations/op_hold", "/v1/operations?reference=t:c:c:s:1");
+    }
+
+    @Test
     void itsOwnOperationCountsHoweverItIsFound() {
         assertThat(List.of(send(answer(200, OWN)), read(OWN), search(OWN), lookUp("op_hold", OWN)))
                 .containsOnly(CAPTURED);

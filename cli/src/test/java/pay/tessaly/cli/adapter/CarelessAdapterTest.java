@@ -1,0 +1,94 @@
+package pay.tessaly.cli.adapter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.gatewaysimulator.GatewayServer;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.Protocol;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import picocli.CommandLine;
+
+/** The checks, on an adapter that passes calls on to the simulator and gets one thing wrong. */
+class CarelessAdapterTest {
+    private final Sandbox sandbox = CommandLine.populateCommand(new Sandbox(), "--token=tok_visa");
+    private final EventLoopGroup loops = EventLoops.create("check", 1);
+    private final GatewayServer gateway;
+
+    CarelessAdapterTest() throws InterruptedException {
+        gateway = new GatewayServer(
+                new InetSocketAddress("127.0.0.1", 0), 1, "key", "whsec_Y2hlY2s=", Schedule.steady(Weather.INSTANT));
+    }
+
+    @AfterEach
+    void stop() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        gateway.close();
+    }
+
+    private Adapter adapter(UnaryOperator<Request> inward, UnaryOperator<String> outward) {
+        EventLoop loop = loops.next();
+        var client = new HttpClient(loop, URI.create("http://127.0.0.1:" + gateway.port()), null, Protocol.NEGOTIATED);
+        return new Adapter(
+                (request, timeoutMs, then) -> loop.execute(() -> client.send(
+                        inward.apply(request),
+                        timeoutMs,
+                        answer -> then.accept(new Response(
+                                answer.status(),
+                                Headers.JSON,
+                                outward.apply(answer.bodyText()).getBytes(UTF_8))))),
+                "key",
+                GatewayProfile.STANDARD,
+                30_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/authorizations", "/v1/captures", "/v1/voids", "/v1/refunds", "/v1/payouts"})
+    void keysAreTriedOnEveryCall(String path) {
+        Adapter adapter = adapter(
+                request -> request.target().equals(path)
+                        ? new Request(
+                                "POST",
+                                path,
+                                Headers.of(
+                                        "authorization",
+                                        "Bearer key",
+                                        "idempotency-key",
+                                        UUID.randomUUID().toString()),
+                                request.body())
+                        : request,
+                answer -> answer);
+
+        assertThatThrownBy(new ProtocolChecks(adapter, sandbox)::idempotency)
+                .hasMessageContaining("8 operations at " + path);
+        assertThatThrownBy(new ProfileChecks(adapter, sandbox, 1, 10, 86_400_000)::keyTtl)
+                .hasMessageContaining("a key gave");
+    }
+
+    @Test
+    void anEmptyListMustNotBeLeftOut() {
+        Adapter adapter =
+                adapter(request -> request, answer -> answer.replaceAll(",?\"(captures|operations)\":\\[]", ""));
+
+        assertThatThrownBy(new ProfileChecks(adapter, sandbox, 1, 10, 86_400_000)::listsCaptures)
+                .hasMessageContaining("`captures`");
+        assertThatThrownBy(new ProtocolChecks(adapter, sandbox)::rejections).hasMessageContaining("`operations`");
+    }
+}

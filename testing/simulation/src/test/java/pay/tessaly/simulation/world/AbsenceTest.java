@@ -1,0 +1,214 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Response;
+
+/** What counts as proof that a call made nothing. */
+class AbsenceTest extends DoubtWorld {
+    private static final String FAR_BEHIND = "\"search_lag_ms\": 100000";
+    private static final String HIDDEN = "\"error_500_after\": 1";
+
+    private void payOutAndRefund() {
+        payOut();
+        refund(REFUND);
+    }
+
+    private void expectEachOnce() {
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+        assertThat(made(OperationType.REFUND)).hasSize(1);
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(status(REFUND)).isEqualTo("succeeded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFeedShowsWhatALaggingSearchMisses(boolean failover) {
+        breach("\"search_lag_ms\": 20000");
+        world.gateway()
+                .intercept(request -> isSearch(request)
+                                && !request.target().contains(":sale::")
+                                && !request.target().contains(":c:sale:")
+                        ? json(200, "{\"operations\": []}")
+                        : null);
+        in(HIDDEN, this::payOutAndRefund);
+        time.passMs(3000);
+        if (failover) {
+            crashLeaders();
+        }
+        time.passMs(57_000);
+
+        expectEachOnce();
+    }
+
+    @Test
+    void anOldOperationThatShowsProvesNothingWhileTheFeedIsDown() {
+        time.passMs(100_000);
+        breach(FAR_BEHIND);
+        answer(request -> request.target().startsWith("/v1/settlements"), json(502, ""));
+        in(HIDDEN, this::payOutAndRefund);
+        time.passMs(110_000);
+
+        expectEachOnce();
+    }
+
+    @Test
+    void aNewLeaderTestsTheSearchWithTheFeedsLastRow() {
+        time.passMs(100_000);
+        breach(FAR_BEHIND);
+        answer(request -> request.target().equals("/v1/payouts"), STORED_ERROR);
+        payOut();
+        time.passMs(1000);
+        heal();
+        refund(REFUND);
+        time.passMs(3000);
+        crashLeaders();
+        time.passMs(80_000);
+        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(1);
+
+        time.passMs(25_000);
+        expectEachOnce();
+    }
+
+    @Test
+    void aLostReadOfTheFeedDoesNotCostTheMinute() {
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        payOutAndRefund();
+        time.passMs(31_000);
+        calm();
+        time.passMs(15_000);
+
+        expectEachOnce();
+    }
+
+    @Test
+    void aKeyThatMayBeDroppedIsNotReplayedOnALaggingSearch() {
+        time.passMs(100_000);
+        breach(FAR_BEHIND + ", \"key_ttl_ms\": 20000");
+        in("\"drop_response\": 1", this::payOutAndRefund);
+        answer(DoubtWorld::isWrite, Response.NO_ANSWER);
+        time.passMs(30_000);
+        heal();
+        time.passMs(30_000);
+
+        expectEachOnce();
+    }
+
+    /** Neither the search nor the feed has it, and nothing else is new enough to show the lag. */
+    @Test
+    @ExpectedToFail(value = "two-broken-bounds-pay-twice", withExceptions = AssertionError.class)
+    void aPendingOperationIsNotMadeAgainWhileTheSearchLagsAndKeysAreDropped() {
+        time.passMs(100_000);
+        world.client().await("PUT", CHECKOUT, """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok_slow_capture", "capture": "manual",
+                 "legs": [{"seller": "a", "amount": 1000}, {"seller": "b", "amount": 9000}]}""");
+        declare(new GatewayProfile(30_000, 2000, false, true));
+        time.passMs(100_000);
+        breach(FAR_BEHIND + ", \"key_ttl_ms\": 20000");
+        in("\"drop_response\": 1", () -> world.client().await("POST", CHECKOUT + "/legs/a/capture", ""));
+        answer(DoubtWorld::isWrite, Response.NO_ANSWER);
+        time.passMs(21_000);
+        heal();
+        time.passMs(60_000);
+
+        assertThat(made(CAPTURE))
+                .filteredOn(each -> "order".equals(each.checkout()))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, tok", "false, tok", "true, tok_slow_capture", "false, tok_slow_capture"})
+    void aCheckoutIsUndoneOnlyWithTheCapturesThatTheSearchMisses(boolean bounds, String token) {
+        declare(new GatewayProfile(30_000, 2000, false, bounds));
+        time.passMs(100_000);
+        world.client().await("PUT", CHECKOUT + "?wait=5&until=authorized", """
+                {"shopper": "u", "currency": "USD", "payment_method": "%s", "capture": "manual",
+                 "legs": [{"seller": "a", "amount": 1000}]}""".formatted(token));
+        time.passMs(30_000);
+        breach("\"search_lag_ms\": 25000");
+        in("\"drop_response\": 1", () -> world.client().await("POST", CHECKOUT + "/capture", ""));
+        answer(request -> request.target().equals("/v1/captures"), Response.NO_ANSWER);
+        world.client().await("POST", CHECKOUT + "/cancel", "");
+        time.passMs(1000);
+        crashLeaders();
+        heal();
+        time.passMs(59_000);
+
+        assertThat(status(CHECKOUT)).isEqualTo("compensated");
+        assertThat(made(OperationType.REFUND))
+                .extracting(OperationRecord::amount)
+                .containsExactly(1000L);
+    }
+
+    @Test
+    void anOperatorsWordDoesNotFailAPayoutThatTheFeedShows() {
+        declare(NO_BOUNDS);
+        breach("\"error_completes_ms\": 15000");
+        in("\"error_500_before\": 1", this::payOut);
+        answer(DoubtWorld::isSearch, json(503, "{}"));
+
+        settleAsFailed("p:a:p:1");
+        time.passMs(50_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    @Test
+    void anOperatorsWordWaitsForASearchThatIsAnswered() {
+        declare(NO_BOUNDS);
+        in("\"error_500_before\": 1", this::payOut);
+        answer(DoubtWorld::isSearch, json(503, "{}"));
+
+        settleAsFailed("p:a:p:1");
+        time.passMs(50_000);
+        assertThat(status(PAYOUT)).isEqualTo("pending");
+
+        heal();
+        time.passMs(10_000);
+        assertThat(status(PAYOUT)).isEqualTo("failed");
+    }
+
+    @Test
+    void aWeakerProfileHoldsForAProofThatIsUnderWayAndOutlastsAnotherNodesRestart() {
+        world.machines().forEach(machine -> restart(machine, GatewayProfile.STANDARD));
+        breach("\"error_completes_ms\": 70000");
+        in("\"error_500_before\": 1", this::payOutAndRefund);
+
+        restart(world.machines().get(0), NO_BOUNDS);
+        restart(world.machines().get(1), GatewayProfile.STANDARD);
+        time.passMs(80_000);
+
+        expectEachOnce();
+    }
+
+    /** The first reversal is made unseen, so the gateway declines every later one, and says so by a callback. */
+    @Test
+    void aReversalsDeclineByCallbackLooksForAnEarlierAttempt() {
+        breach("\"search_lag_ms\": 10000");
+        world.gateway().intercept(request -> {
+            if (request.target().equals("/v1/refunds")) {
+                world.gateway()
+                        .setWeather(Weather.parse(
+                                sent("/v1/refunds") == 1
+                                        ? "{\"error_500_after\": 1, \"lose_callback\": 1}"
+                                        : "{\"async\": 1}"));
+            }
+            return null;
+        });
+        time.passMs(10_000);
+        order(CHECKOUT, "tok_decline_second_capture");
+        time.passMs(70_000);
+
+        assertThat(status(CHECKOUT)).isEqualTo("compensated");
+    }
+}

@@ -1,0 +1,70 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.gatewaysimulator.model.OperationType.AUTHORIZATION;
+import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
+import static pay.tessaly.gatewaysimulator.model.OperationType.VOID;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+
+/** No card keeps a hold that its checkout doesn't use. */
+class SpareHoldsTest extends DoubtWorld {
+    private long spareHolds() {
+        Set<String> used = Stream.concat(made(CAPTURE).stream(), made(VOID).stream())
+                .map(OperationRecord::parent)
+                .collect(Collectors.toSet());
+        return made(AUTHORIZATION).stream()
+                .filter(hold -> !used.contains(hold.id()))
+                .count();
+    }
+
+    private void doubleHolds(int checkouts) {
+        breach("\"key_ttl_ms\": 1000");
+        for (int from = 0; from < checkouts; from += 100) {
+            weather("\"drop_response\": 1");
+            for (int number = from; number < Math.min(checkouts, from + 100); number++) {
+                order(CHECKOUT + number, "tok");
+            }
+            time.passMs(100);
+            calm();
+            time.passMs(8000);
+        }
+    }
+
+    @Test
+    void everySecondHoldIsVoided() {
+        doubleHolds(1200);
+        assertThat(spareHolds()).isGreaterThan(1100);
+
+        time.passMs(200_000);
+
+        assertThat(spareHolds()).isZero();
+    }
+
+    @Test
+    void aWatchOutlastsASearchThatIsBehind() {
+        doubleHolds(1);
+        breach("\"search_lag_ms\": 300000");
+
+        time.passMs(330_000);
+
+        assertThat(spareHolds()).isZero();
+    }
+
+    /** It has no row in the feed and its callback is lost, so only a search can find it, and that must stop some time. */
+    @Test
+    @ExpectedToFail(value = "second-holds-stay-on-cards", withExceptions = AssertionError.class)
+    void aHoldThatComesAfterTheWatchIsVoided() {
+        breach("\"error_completes_ms\": 1000000");
+        in("\"error_500_before\": 1", () -> order(CHECKOUT, "tok"));
+
+        time.passMs(1_300_000);
+
+        assertThat(spareHolds()).isZero();
+    }
+}
