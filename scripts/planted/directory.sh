@@ -18,3 +18,6 @@ plant cut-off-start-rejoins removed-nodes directory/Tenure 'nowMs - firstAskedMs
 plant impaired-node-leads node-health directory/Roster 'last.heartbeat.health().impaired()' false
 plant shared-trouble-impairs node-health health/OutlierDetector 'nowMs - agreedMs >= CONFIRM_MS' true
 plant directory-not-sought new-addresses directory/DirectoryLocator 'found.isEmpty()' true
+
+# An answer that comes when the history is closed or damaged.
+plant late-look-unguarded late-look gateway/WaitingShoppers 'dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null))' 'then.accept(answer)'

@@ -29,3 +29,4 @@ plant feed-skips-proposed early-completions leader/EarlyCompletions 'awaitingCom
 plant complete-on-one-sale early-completions leader/EarlyCompletions 'salesLeft = checkout.unposted()' 'salesLeft = 1'
 plant early-version early-completions checkout/Checkout 'completed.version = version + 1' 'completed.version = version + 2'
 plant finish-time-moves early-completions checkout/Orchestrator 'context.timeless()' context
+plant shown-early-at-0.4 lost-acknowledgement leader/EarlyCompletions 'if (!isEnabled()) {' 'if (false) {'

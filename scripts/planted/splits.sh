@@ -29,3 +29,6 @@ plant split-matches-again split-books reconcile/Matching 'positions.firstFrom(sc
 plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
 plant split-parent-copied-first split-backups backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'
 plant split-backup-lacks-child split-unheard backup/BarrierQuery 'shard >= from' false
+plant coverage-unchecked split-lists split/SplitRole '!Coverage.read(query).holdsAt(machine.shard.id(), ownership)' 'Coverage.read(query) == null'
+plant filling-child-exhausted split-lists reconcile/NewestFirst ' && !all.isFilling(shards.get(shard))' ''
+plant routed-by-saved split-lists route/View 'requireNonNull(known).newest;' 'placement();'

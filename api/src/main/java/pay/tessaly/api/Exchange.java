@@ -83,8 +83,9 @@ public final class Exchange {
         return target;
     }
 
+    /** The newest that this node has heard of, saved or not. */
     public Placement placement() {
-        return reactor.view().placement();
+        return reactor.view().newest();
     }
 
     void routed(RequestLog.Counted found) {

@@ -133,6 +133,7 @@ public final class Node {
     private void checkDisk() {
         if (storage.isNearlyFull()) {
             view.health().fail(DISK_CHECK, "this node's disk is nearly full");
+            membership.announceShortDisk();
         } else {
             view.health().pass(DISK_CHECK);
         }
@@ -261,7 +262,7 @@ public final class Node {
             reactors.getFirst().loop().execute(() -> membership.ping(from));
             // Taking no part in consensus keeps it from leading. The directory dates nothing, and may be needed to
             // find the nodes that make a majority.
-            if (message.target() != Shard.DIRECTORY_ID) {
+            if (message.target() != Shard.DIRECTORY_ID || !clock.isOverdue()) {
                 return;
             }
         }

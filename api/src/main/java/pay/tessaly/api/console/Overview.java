@@ -85,7 +85,7 @@ final class Overview {
     private void gather() {
         checkBooks(books -> scatterGather.ask(rates, _ -> {}, result -> {
             var view = new OverviewView(
-                    reactor.loop().wallMs(), reactor.view().placement(), result.answered(), result.answer(), books);
+                    reactor.loop().wallMs(), reactor.view().newest(), result.answered(), result.answer(), books);
             latest = new Response(200, Headers.JSON, Json.object(view::write));
             latestAtMs = reactor.loop().nowMs();
             waiting.forEach(exchange -> answer(exchange, latest));
@@ -99,7 +99,7 @@ final class Overview {
 
     /** Each ledger shard must balance alone. */
     private void checkBooks(Consumer<Books> then) {
-        List<Shard> shards = reactor.view().placement().shards(ShardKinds.LEDGER);
+        List<Shard> shards = reactor.view().newest().shards(ShardKinds.LEDGER);
         List<Boolean> balanced = new ArrayList<>();
         boolean[] told = {false};
         Runnable tell = () -> {

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Waves;
@@ -15,7 +16,6 @@ import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.shard.ShardKinds;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -35,18 +35,20 @@ record Listing<T>(
     private static final int DEFAULT_LIMIT = 100;
 
     void answer(Exchange exchange) {
-        var unread = new ArrayDeque<>(ShardKinds.shards(exchange.placement()));
+        AllShards all = new AllShards(exchange);
+        var unread = new ArrayDeque<>(all.list());
         String after = exchange.target().parameter("after");
         Numbered from = after == null || after.isEmpty()
                 ? new Numbered(unread.getFirst(), 0)
                 : Numbered.parse(exchange, letter, after)
                         .orElseThrow(() -> Problem.invalid("after", "must be an id from this list"));
         unread.removeIf(shard -> shard.id() < from.shard().id());
-        new Reading(exchange, unread, from, exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT)).readOn();
+        new Reading(all, unread, from, exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT)).readOn();
     }
 
     /** It takes one more than the limit, to learn whether there are more. */
     private final class Reading {
+        private final AllShards all;
         private final Exchange exchange;
         private final ArrayDeque<Shard> unread;
         private final Numbered from;
@@ -56,8 +58,9 @@ record Listing<T>(
         private final List<Shard> foundAt = new ArrayList<>();
         private boolean surveyed;
 
-        Reading(Exchange exchange, ArrayDeque<Shard> unread, Numbered from, int limit) {
-            this.exchange = exchange;
+        Reading(AllShards all, ArrayDeque<Shard> unread, Numbered from, int limit) {
+            this.all = all;
+            exchange = all.exchange();
             this.unread = unread;
             this.from = from;
             this.limit = limit;
@@ -65,15 +68,18 @@ record Listing<T>(
 
         void readOn() {
             int room = limit + 1 - found.size();
-            if (room <= 0 || unread.isEmpty()) {
-                show(exchange, found, found.size() > limit ? placeOf(limit - 1) : "", limit);
+            if (room <= 0) {
+                show(exchange, found, placeOf(limit - 1), limit);
+            } else if (unread.isEmpty()) {
+                end();
             } else if (waves.hasBegun() && !surveyed && unread.size() > Waves.WIDEST) {
                 skipEmptyShards();
             } else {
                 List<Shard> wave = waves.next(unread, Waves.WIDEST);
                 exchange.readApart(
                         wave,
-                        each -> query.apply(wave.get(each).id() == from.shard().id() ? from.number() : 0, room),
+                        each -> all.checked(
+                                query.apply(wave.get(each).id() == from.shard().id() ? from.number() : 0, room)),
                         answers -> {
                             for (int each = 0; each < wave.size() && found.size() <= limit; each++) {
                                 found.addAll(answers.get(each).list(reader));
@@ -81,6 +87,15 @@ record Listing<T>(
                             }
                             readOn();
                         });
+            }
+        }
+
+        /** A shard before the cursor may have a child that an earlier page's node knew of, and this one doesn't. */
+        private void end() {
+            if (from.shard().id() == all.list().getFirst().id()) {
+                show(exchange, found, "", limit);
+            } else {
+                all.survey(query.apply(0, 0), _ -> show(exchange, found, "", limit));
             }
         }
 
@@ -93,7 +108,7 @@ record Listing<T>(
         private void skipEmptyShards() {
             surveyed = true;
             List<Shard> asked = List.copyOf(unread);
-            exchange.survey(asked, query.apply(0, 1), firsts -> {
+            exchange.survey(asked, all.checked(query.apply(0, 1)), firsts -> {
                 unread.clear();
                 IntStream.range(0, asked.size())
                         .filter(each -> firsts.get(each).count() > 0)

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
@@ -19,12 +20,12 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.shard.ShardKinds;
 import tools.jackson.core.JsonGenerator;
 
 /**
  * Answers with one page of breaks or late facts, merged from all shards by their time. The cursor has, for each shard,
- * the number to read below, so what arrives later doesn't shift the pages.
+ * the number to read below, so what arrives later doesn't shift the pages. A split's child is read from its top, and so may
+ * repeat what its parent showed.
  *
  * @param query asks a shard for those before a number, up to a limit
  */
@@ -56,20 +57,22 @@ record NewestFirst<T>(
     void answer(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_3);
         int limit = exchange.target().whole("limit", 1, MAX_LIMIT, MAX_LIMIT);
-        List<Shard> shards = ShardKinds.shards(exchange.placement());
+        AllShards all = new AllShards(exchange);
+        List<Shard> shards = all.list();
         long[] before = Cursor.ofPageOfEach(exchange, shards).positions();
-        exchange.survey(shards, query.apply(Integer.MAX_VALUE, 1), newest -> {
+        all.survey(query.apply(Integer.MAX_VALUE, 1), newest -> {
             for (int shard = 0; shard < before.length; shard++) {
-                if (before[shard] == UNREAD) {
+                if (before[shard] == UNREAD && !all.isFilling(shards.get(shard))) {
                     List<T> top = newest.get(shard).list(reader);
                     before[shard] = top.isEmpty() ? EXHAUSTED : number.applyAsInt(top.getFirst()) + 1L;
                 }
             }
-            readPage(exchange, shards, before, limit);
+            readPage(all, before, limit);
         });
     }
 
-    private void readPage(Exchange exchange, List<Shard> shards, long[] before, int limit) {
+    private void readPage(AllShards all, long[] before, int limit) {
+        Exchange exchange = all.exchange();
         List<Integer> asked = IntStream.range(0, before.length)
                 .filter(shard -> before[shard] > EXHAUSTED)
                 .boxed()
@@ -79,8 +82,9 @@ record NewestFirst<T>(
             return;
         }
         exchange.readApart(
-                asked.stream().map(shards::get).toList(),
-                each -> query.apply(Math.clamp(before[asked.get(each)], EXHAUSTED, Integer.MAX_VALUE), limit + 1),
+                asked.stream().map(all.list()::get).toList(),
+                each -> all.checked(
+                        query.apply(Math.clamp(before[asked.get(each)], EXHAUSTED, Integer.MAX_VALUE), limit + 1)),
                 answers -> show(
                         exchange,
                         IntStream.range(0, asked.size())

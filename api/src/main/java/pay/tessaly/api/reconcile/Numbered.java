@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.shard.ShardKinds;
 
@@ -13,11 +14,16 @@ record Numbered(Shard shard, int number) {
 
     static Optional<Numbered> parse(Exchange exchange, String letter, String id) {
         Matcher parts = ID.matcher(id);
-        return parts.matches() && parts.group(1).equals(letter)
-                ? ShardKinds.shards(exchange.placement()).stream()
-                        .filter(shard -> shard.id() == Integer.parseInt(parts.group(2)))
-                        .findFirst()
-                        .map(shard -> new Numbered(shard, Integer.parseInt(parts.group(3))))
-                : Optional.empty();
+        if (!parts.matches() || !parts.group(1).equals(letter)) {
+            return Optional.empty();
+        }
+        int shard = Integer.parseInt(parts.group(2));
+        if (shard >= exchange.placement().splits().workingCount() && !exchange.hasCurrentSettings()) {
+            throw Problem.unavailable("this node is out of touch with the cluster, and may have missed a split");
+        }
+        return ShardKinds.shards(exchange.placement()).stream()
+                .filter(each -> each.id() == shard)
+                .findFirst()
+                .map(each -> new Numbered(each, Integer.parseInt(parts.group(3))));
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.api.reconcile;
 
 import java.util.List;
 import java.util.function.Consumer;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
@@ -16,8 +17,9 @@ import pay.tessaly.engine.shard.ShardKinds;
 public record Standing(long lagMs, long openPayoutBreaks) {
 
     public static void read(Exchange exchange, Consumer<Standing> then) {
-        List<Shard> shards = ShardKinds.shards(exchange.placement());
-        exchange.survey(shards, new ReconcileQuery.Status(), answers -> {
+        AllShards all = new AllShards(exchange);
+        List<Shard> shards = all.list();
+        all.survey(new ReconcileQuery.Status(), answers -> {
             long lagMs = 0;
             long payoutBreaks = 0;
             for (int i = 0; i < shards.size(); i++) {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
@@ -86,10 +87,11 @@ public final class StatusRoute {
     }
 
     private static void readShards(Exchange exchange, Consumer<List<ShardStatus>> then) {
-        exchange.survey(
-                ShardKinds.shards(exchange.placement()),
-                new ReconcileQuery.Status(),
-                answers -> then.accept(answers.stream().map(ShardStatus::read).toList()));
+        new AllShards(exchange)
+                .survey(
+                        new ReconcileQuery.Status(),
+                        answers -> then.accept(
+                                answers.stream().map(ShardStatus::read).toList()));
     }
 
     private static void show(

@@ -87,7 +87,7 @@ public final class Delivery {
         reactor = extension.reactor;
         lag = new DeliveryLag(archive, event -> extension.views.apply(event).atMs());
         window = new DeliveryWindow(
-                loop, () -> extension.reactor.view().placement().shards().size());
+                loop, () -> extension.reactor.view().newest().shards().size());
         next = position.next();
         backlog = position.backlog().copy();
     }
@@ -95,7 +95,7 @@ public final class Delivery {
     void proceed() {
         if (ended
                 || suspending
-                || !WebhookSuspension.maySend(webhook, reactor.view().placement())
+                || !WebhookSuspension.maySend(webhook, reactor.view().newest())
                 || !window.hasRoom()
                 || leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
             return;
@@ -222,7 +222,7 @@ public final class Delivery {
     private void suspend() {
         if (ended
                 || suspending
-                || WebhookSuspension.isSuspended(webhook, reactor.view().placement())) {
+                || WebhookSuspension.isSuspended(webhook, reactor.view().newest())) {
             return;
         }
         suspending = true;

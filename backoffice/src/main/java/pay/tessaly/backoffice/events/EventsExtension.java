@@ -125,7 +125,7 @@ public final class EventsExtension implements StateMachineExtension {
 
         @Override
         public void tick() {
-            Placement placement = extension.reactor.view().placement();
+            Placement placement = extension.reactor.view().newest();
             follow(placement);
             deliveries.values().forEach(Delivery::proceed);
             long nowMs = extension.reactor.loop().nowMs();

@@ -190,12 +190,23 @@ public final class ClusterCommand extends RemoteCommand {
             if (left.size() != shown || stuck) {
                 wasStopped = new Outage(report).hasStopped(node);
                 System.err.println("Replicas left on " + node + ": " + left.size()
-                        + (stuck ? ". " + ClusterReport.describe(left.getFirst()) : ""));
+                        + (stuck ? ". " + ClusterReport.describe(left.getFirst()) + nodesDown(report) : ""));
                 shown = left.size();
                 shownNanos = System.nanoTime();
             }
             Thread.sleep(POLL);
         }
+    }
+
+    private static String nodesDown(ClusterReport report) {
+        List<String> down = report.nodes()
+                .filter(each -> !each.path("alive").asBoolean())
+                .map(each -> each.path("name").asString())
+                .toList();
+        return down.isEmpty()
+                ? ""
+                : ". Moves may be waiting for nodes that are down: " + String.join(", ", down)
+                        + ". Start them again, or add a node";
     }
 
     private static String pathOf(String node) {

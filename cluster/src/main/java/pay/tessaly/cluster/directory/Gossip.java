@@ -37,6 +37,9 @@ sealed interface Gossip extends Encodable {
      */
     record Whereabouts(String node, List<String> others, boolean wantsAnswer) implements Gossip {}
 
+    /** From level V0_4 on, twice a second for as long as it is so. */
+    record ShortOfDisk(String node) implements Gossip {}
+
     record News(Placement placement) implements Gossip {}
 
     record Changed(Change change) implements Gossip {}
@@ -64,6 +67,7 @@ sealed interface Gossip extends Encodable {
                         .text(node)
                         .list(others, (address, to) -> to.text(address))
                         .flag(wantsAnswer);
+            case ShortOfDisk(String node) -> out.number(9).text(node);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(
@@ -104,6 +108,7 @@ sealed interface Gossip extends Encodable {
                         in.text(),
                         Delays.read(in));
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
+            case 9 -> new ShortOfDisk(in.text());
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

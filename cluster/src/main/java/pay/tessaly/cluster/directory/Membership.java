@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -139,7 +141,7 @@ public final class Membership {
                 greet(seeds);
             }
         } else if (renewal.trailsDirectory()) {
-            Placement placement = reactor.view().placement();
+            Placement placement = reactor.view().newest();
             int replicas = placement.shard(Shard.DIRECTORY_ID).replicas();
             ping(placement.address(Shard.DIRECTORY_ID, reactor.loop().random().nextInt(replicas)));
         }
@@ -147,7 +149,7 @@ public final class Membership {
 
     /** A node that isn't listed goes by the directory alone, since {@link SettingsReach} doesn't know of it. */
     private void renewByPeers() {
-        boolean isListed = saved != null && saved.member(self.name()) != null;
+        boolean isListed = saved != null && reactor.view().newest().member(self.name()) != null;
         renewal.onMajority(isListed ? monitor.majorityAskedMs(peers.sample()) : OptionalLong.empty());
     }
 
@@ -157,12 +159,17 @@ public final class Membership {
 
     private void follow(Placement placement) {
         saved = placement;
-        reactor.view().adopt(locator.correct(placement));
-        peers = GossipPeers.of(reactor.view().placement(), self);
+        show(placement);
         if (!hasPings()) {
             clock.trustSystem();
         }
         onChange.run();
+    }
+
+    private void show(Placement lastSaved) {
+        Placement newest = requireNonNull(reactor.view().settings().newest());
+        reactor.view().adopt(locator.correct(lastSaved), locator.correct(newest));
+        peers = GossipPeers.of(reactor.view().newest(), self);
     }
 
     private boolean hasPings() {
@@ -176,6 +183,19 @@ public final class Membership {
             send(
                     address,
                     hasPings() ? new Gossip.Ping(version(), reactor.loop().nowMs()) : new Gossip.Hello(version()));
+        }
+    }
+
+    /** Tells the nodes that share a shard with this one, since any of them may lead it. */
+    public void announceShortDisk() {
+        if (saved != null && saved.featureLevel().atLeast(FeatureLevel.V0_4)) {
+            Placement placement = reactor.view().newest();
+            placement.shards().stream()
+                    .filter(shard -> shard.replicaIdOf(self.name()) != Shard.NO_REPLICA_ID)
+                    .flatMap(shard -> shard.peers(shard.replicaIdOf(self.name()))
+                            .mapToObj(peer -> placement.address(shard.id(), peer)))
+                    .distinct()
+                    .forEach(address -> send(address, new Gossip.ShortOfDisk(self.name())));
         }
     }
 
@@ -198,6 +218,8 @@ public final class Membership {
                     locator.receive(saved, from, news);
                 }
             }
+            case Gossip.ShortOfDisk(String node) ->
+                reactor.view().shortDisks().note(node, reactor.loop().nowMs());
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());
@@ -252,8 +274,13 @@ public final class Membership {
 
     private void receiveInLobby(String from, Gossip gossip) {
         switch (gossip) {
-            case Gossip.Hello _, Gossip.News _, Gossip.Changed _, Gossip.Ping _, Gossip.Pong _, Gossip.Whereabouts _ ->
-                lobby.greet(from);
+            case Gossip.Hello _,
+                    Gossip.News _,
+                    Gossip.Changed _,
+                    Gossip.Ping _,
+                    Gossip.Pong _,
+                    Gossip.Whereabouts _,
+                    Gossip.ShortOfDisk _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
             case Gossip.Found(Founding founding) -> {
@@ -274,6 +301,9 @@ public final class Membership {
         }
         clusterSettings.check(placement.settings());
         learn(placement);
+        if (saved != null) {
+            show(saved);
+        }
         worker.execute(() -> {
             save(disk, self.name(), placement);
             reactor.loop().execute(() -> {

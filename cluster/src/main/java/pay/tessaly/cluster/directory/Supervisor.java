@@ -49,8 +49,37 @@ final class Supervisor implements LeaderRole {
 
     @Override
     public @Nullable Answer screen(Decoder command, Encoder logged) {
-        DirectoryCommand.read(command);
-        return directory.placement().isFounded() ? null : Answer.unavailable("the cluster is being founded");
+        DirectoryCommand asked = DirectoryCommand.read(command);
+        if (!directory.placement().isFounded()) {
+            return Answer.unavailable("the cluster is being founded");
+        }
+        return asked instanceof DirectoryCommand.SetState change && change.state() != Member.State.ACTIVE
+                ? refusalToEmpty(change.node())
+                : null;
+    }
+
+    /** The directory counts the members when it applies the command, but only its leader knows which are alive. */
+    private @Nullable Answer refusalToEmpty(String name) {
+        Placement now = directory.placement();
+        Member node = now.member(name);
+        if (node == null || !roster.isComplete() || !roster.of(name).isAlive()) {
+            return null;
+        }
+        for (String kind : now.kinds()) {
+            List<String> left = now.members().stream()
+                    .filter(member -> member.mayHost(kind) && !member.equals(node))
+                    .map(Member::name)
+                    .toList();
+            List<String> down =
+                    left.stream().filter(each -> !roster.of(each).isAlive()).toList();
+            int replicas = now.shards(kind).getFirst().replicas();
+            if (node.mayHost(kind) && left.size() >= replicas && left.size() - down.size() < replicas) {
+                return Answer.ok(out -> out.text("fewer than " + Shard.inWords(replicas)
+                        + " running nodes would be left for the " + kind + " shards; start " + String.join(", ", down)
+                        + " again, or add a node first"));
+            }
+        }
+        return null;
     }
 
     @Override

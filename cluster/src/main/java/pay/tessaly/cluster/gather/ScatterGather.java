@@ -50,7 +50,7 @@ public final class ScatterGather {
     /** Answers exactly once, with whatever has come in time. */
     public <T extends Encodable> void ask(Topic<T> topic, Encodable question, Consumer<Result<T>> then) {
         List<String> all =
-                reactor.view().placement().members().stream().map(Member::name).toList();
+                reactor.view().newest().members().stream().map(Member::name).toList();
         ask(topic, question, all, then);
     }
 
@@ -137,7 +137,7 @@ public final class ScatterGather {
         }
 
         private void delegate(List<String> branch) {
-            Member head = reactor.view().placement().member(branch.getFirst());
+            Member head = reactor.view().newest().member(branch.getFirst());
             if (head == null) {
                 return;
             }

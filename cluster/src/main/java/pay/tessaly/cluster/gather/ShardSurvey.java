@@ -44,7 +44,7 @@ public final class ShardSurvey implements Topic<ShardSurvey.Answers> {
      * @param then gets one answer for each shard, later, on the caller's reactor
      */
     public void read(Reactor caller, List<Shard> shards, Encodable query, BiConsumer<Shard, Answer> then) {
-        Placement placement = caller.view().placement();
+        Placement placement = caller.view().newest();
         if (Math.min(shards.size(), placement.members().size()) <= MAX_DIRECT
                 || !placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
             complete(caller, shards, query, nothing(), then);
@@ -62,7 +62,7 @@ public final class ShardSurvey implements Topic<ShardSurvey.Answers> {
 
     /** A dead node is soon thought to lead nothing, and then nobody waits for it. */
     private List<String> leadersOf(List<Shard> shards) {
-        Placement placement = first.view().placement();
+        Placement placement = first.view().newest();
         return shards.stream()
                 .<String>mapMulti((shard, nodes) -> {
                     int leader = first.view().liveLeader(shard.id());
@@ -100,7 +100,7 @@ public final class ShardSurvey implements Topic<ShardSurvey.Answers> {
                 .filter(ReplicaStatus::leading)
                 .map(ReplicaStatus::shard)
                 .filter(shard ->
-                        kinds.contains(first.view().placement().shard(shard).kind()))
+                        kinds.contains(first.view().newest().shard(shard).kind()))
                 .sorted()
                 .<Part<Answers>>map(shard -> then -> first.router()
                         .read(

@@ -33,6 +33,9 @@ public final class ClusterClock {
     /** How long it listens for a peer that is running, before it believes the system's clocks of those that start. */
     static final long LISTEN_MS = 1000;
 
+    /** Ample for nodes that start together to find their majority. */
+    private static final long OVERDUE_MS = 4000;
+
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -85,7 +88,7 @@ public final class ClusterClock {
     private volatile long offsetMs;
     private volatile Trust trust = Trust.NONE;
     private boolean inDoubt;
-    private long firstHeardMs = NEVER;
+    private volatile long firstHeardMs = NEVER;
     private long stepSinceMs = NEVER;
     private long stepToMs;
 
@@ -103,6 +106,12 @@ public final class ClusterClock {
     /** False until a starting node has compared its clock with others. It must stamp no entry before then. */
     public boolean isChecked() {
         return trust != Trust.NONE;
+    }
+
+    /** Whether a starting node has heard peers for a while, but too few to check its clock. */
+    public boolean isOverdue() {
+        long sinceMs = firstHeardMs;
+        return sinceMs != NEVER && system.nowMs() - sinceMs >= OVERDUE_MS;
     }
 
     /** Whether its time comes from a majority, so that other nodes may take it over. */

@@ -110,7 +110,7 @@ public final class Planner {
         Hosts hosts = requireNonNull(hostsByKind.get(shard.kind()));
         List<Integer> fullestFirst = new ArrayList<>();
         for (int replicaId : shard.succession().reversed()) {
-            if (reasonToLeave(member(shard.node(replicaId)), shard.kind()) == reason) {
+            if (reasonToLeave(member(shard.node(replicaId)), shard) == reason) {
                 fullestFirst.add(replicaId);
             }
         }
@@ -138,7 +138,7 @@ public final class Planner {
         }
         // The best node is waited for if it is busy: the next best would only have to pass the replica on.
         Member to = hosts.best(peers, node -> !node.equals(from) && !health.isImpaired(node.name()));
-        if (to == null && reason != Reason.BALANCE) {
+        if (to == null && reason != Reason.BALANCE && (isLost(from) || !holdsUp(from, shard))) {
             to = hosts.best(peers, node -> !node.equals(from));
         }
         if (to == null
@@ -193,11 +193,18 @@ public final class Planner {
         }
     }
 
-    private Reason reasonToLeave(Member node, String kind) {
-        if (isLost(node)) {
+    private Reason reasonToLeave(Member node, Shard shard) {
+        if (isLost(node) || holdsUp(node, shard)) {
             return Reason.LOST;
         }
-        return node.mayHost(kind) ? Reason.BALANCE : Reason.UNWANTED;
+        return node.mayHost(shard.kind()) ? Reason.BALANCE : Reason.UNWANTED;
+    }
+
+    /** A node with a full disk never makes its replica of a new child, and every later split waits for that one. */
+    private boolean holdsUp(Member node, Shard shard) {
+        return placement.splits().isNew(shard.id())
+                && health.isImpaired(node.name())
+                && health.replica(node.name(), shard.id()) == null;
     }
 
     private boolean isLost(Member node) {

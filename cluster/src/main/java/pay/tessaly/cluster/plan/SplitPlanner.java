@@ -87,7 +87,9 @@ public final class SplitPlanner {
             return;
         }
         int shallowest = own.stream().mapToInt(this::depth).min().orElseThrow();
-        Hosts hosts = Hosts.of(shards, kind.name, able);
+        List<Member> well =
+                able.stream().filter(node -> !health.isImpaired(node.name())).toList();
+        Hosts hosts = Hosts.of(shards, kind.name, well.size() >= own.getFirst().replicas() ? well : able);
         List<Shard> parents = own.stream()
                 .filter(each -> depth(each) == shallowest && !busy.contains(each.id()))
                 .filter(each -> each.assignments().size() <= able.size())

@@ -352,10 +352,13 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public void later(long delayMs, Runnable task) {
-        loop.schedule(delayMs, () -> {
-            if (!ended) {
-                guard.execute(task);
-            }
-        });
+        loop.schedule(delayMs, () -> ifLeading(task));
+    }
+
+    @Override
+    public void ifLeading(Runnable task) {
+        if (!ended) {
+            guard.execute(task);
+        }
     }
 }

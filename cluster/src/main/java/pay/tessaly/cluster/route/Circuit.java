@@ -138,7 +138,7 @@ final class Circuit {
     }
 
     int after(int tried) {
-        return (tried + 1) % view.placement().shard(shard).assignments().size();
+        return (tried + 1) % view.newest().shard(shard).assignments().size();
     }
 
     private long pauseMs() {

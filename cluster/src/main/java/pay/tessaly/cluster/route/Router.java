@@ -137,7 +137,7 @@ public final class Router {
 
     private void send(Call call, int replicaId) {
         call.replicaId = replicaId;
-        send(call, view.placement().address(call.shard(), replicaId));
+        send(call, view.newest().address(call.shard(), replicaId));
     }
 
     private void send(Call call, String address) {
@@ -223,7 +223,7 @@ public final class Router {
     /** A call that has nowhere else to go yet waits for the next sweep. */
     private void follow(Call call, int shard) {
         call.replicaId = Shard.NO_REPLICA_ID;
-        if (shard > call.shard() && shard < view.placement().shards().size()) {
+        if (shard > call.shard() && shard < view.newest().shards().size()) {
             call.circuit = circuitOf(shard);
             call.sends = 1;
             route(call);

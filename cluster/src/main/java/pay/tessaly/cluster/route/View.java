@@ -14,6 +14,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.ShortDisks;
 
 /** What one node knows of the cluster. All its reactors share it. Leaders are hints: a wrong one only costs a retry. */
 public final class View {
@@ -25,11 +26,12 @@ public final class View {
     /** A later placement shares these with the earlier ones, so that no reactor's word is lost while shards are added. */
     private record Hint(AtomicInteger witnessed, AtomicInteger guessed) {}
 
-    private record Known(Placement placement, List<Hint> hints) {}
+    private record Known(Placement placement, Placement newest, List<Hint> hints) {}
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
     private final SettingsLease settings = new SettingsLease();
+    private final ShortDisks shortDisks = new ShortDisks();
     private volatile @Nullable Known known;
     private volatile @Nullable Cells cells;
     private volatile List<Integer> reported = List.of();
@@ -38,8 +40,17 @@ public final class View {
         return known != null;
     }
 
+    /** The newest that this node has saved. Its replicas take their seats only from this. */
     public Placement placement() {
         return requireNonNull(known).placement;
+    }
+
+    /**
+     * The newest that this node has heard of, for routing and for settings, since a full disk saves none. Its feature
+     * level is that of the saved one.
+     */
+    public Placement newest() {
+        return requireNonNull(known).newest;
     }
 
     /** Worked out on first use, since only a large and busy cluster needs them. */
@@ -57,13 +68,17 @@ public final class View {
     }
 
     public void adopt(Placement placement) {
+        adopt(placement, placement);
+    }
+
+    public void adopt(Placement saved, Placement newest) {
         Known old = known;
         List<Hint> hints = new ArrayList<>(old == null ? List.of() : old.hints);
-        placement.shards().stream()
+        newest.shards().stream()
                 .skip(hints.size())
                 .forEach(shard ->
                         hints.add(new Hint(new AtomicInteger(NOT_WITNESSED), new AtomicInteger(shard.preferred()))));
-        known = new Known(placement, hints);
+        known = new Known(saved, newest.at(saved.level()), hints);
     }
 
     private Hint hint(int shard) {
@@ -87,7 +102,7 @@ public final class View {
         List<Integer> before = reported;
         reported = leaderReplicaIds;
         for (int shard = 0;
-                shard < Math.min(leaderReplicaIds.size(), placement().shards().size());
+                shard < Math.min(leaderReplicaIds.size(), newest().shards().size());
                 shard++) {
             if (shard >= before.size() || !before.get(shard).equals(leaderReplicaIds.get(shard))) {
                 guess(shard, leaderReplicaIds.get(shard));
@@ -107,7 +122,7 @@ public final class View {
     }
 
     int replicaIdAt(int shard, String address) {
-        Placement now = placement();
+        Placement now = newest();
         return IntStream.range(0, now.shard(shard).assignments().size())
                 .filter(replicaId -> now.address(shard, replicaId).equals(address))
                 .findFirst()
@@ -132,6 +147,10 @@ public final class View {
 
     public SettingsLease settings() {
         return settings;
+    }
+
+    public ShortDisks shortDisks() {
+        return shortDisks;
     }
 
     public NodeHealth health() {

@@ -13,6 +13,7 @@ public interface Leader {
     /** How long the oldest command that isn't committed has waited. */
     long backlogMs();
 
+    /** Whether a commit needs a disk that is nearly full: this node's, or a follower's. */
     boolean isDiskNearlyFull();
 
     /** The index of the entry whose commit started this term as leader. No other term starts with the same. */
@@ -23,6 +24,15 @@ public interface Leader {
 
     /** Runs a task that may read the archive, unless the term as leader ends first. */
     void later(long delayMs, Runnable task);
+
+    /**
+     * Like {@link #later}, as soon as it can. It is for an answer from the gateway or another shard, which may come when
+     * the archive is closed or damaged.
+     */
+    default void ifLeading(Runnable task) {
+        later(0, task);
+    }
+
     /** The whole state machine's binary form, as of all that is applied. */
     byte[] image();
 }

@@ -87,6 +87,10 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
 
         @Override
         public void read(Decoder query, Consumer<Answer> reply) {
+            if (Coverage.starts(query)) {
+                // It holds for a shard that can't split. One that can has taken it off, and checked it.
+                Coverage.read(query);
+            }
             if (isForExtension(query)) {
                 pick(duties, query)
                         .read(query, main instanceof ReadBarrier barrier ? barrier : ReadBarrier.NONE, reply);

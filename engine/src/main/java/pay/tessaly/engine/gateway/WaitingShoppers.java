@@ -101,7 +101,7 @@ public final class WaitingShoppers {
         while (queued < MAX_QUEUED && !unqueued.isEmpty()) {
             String id = unqueued.pollFirstEntry().getKey();
             queued++;
-            capacity().enqueue(Priority.PAYOUT_POLL, dispatcher.loop(), () -> {
+            enqueue(Priority.PAYOUT_POLL, () -> {
                 queued--;
                 read(id, answer -> looked(id, isOver(answer)));
                 queueSome();
@@ -133,7 +133,7 @@ public final class WaitingShoppers {
         while (queuedLastLooks < MAX_QUEUED && !unqueuedLastLooks.isEmpty()) {
             LastLook look = unqueuedLastLooks.remove();
             queuedLastLooks++;
-            capacity().enqueue(Priority.TRANSFER, dispatcher.loop(), () -> {
+            enqueue(Priority.TRANSFER, () -> {
                 queuedLastLooks--;
                 read(look.id, answer -> lookedLast(look, answer));
                 queueSomeLast();
@@ -176,7 +176,7 @@ public final class WaitingShoppers {
             }
         });
         if (capacity().mustQueue(Priority.AUTHORIZATION)) {
-            capacity().enqueue(Priority.AUTHORIZATION, dispatcher.loop(), send);
+            enqueue(Priority.AUTHORIZATION, send);
         } else {
             send.run();
         }
@@ -210,7 +210,7 @@ public final class WaitingShoppers {
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
                 dispatcher.commit(Command.settle(decided.toOutcome(wait.call.ref())));
             }
-            then.accept(dispatcher.mayCall() ? answer : null);
+            dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null));
         });
     }
 
@@ -236,6 +236,11 @@ public final class WaitingShoppers {
         Order order = checkout.order();
         OperationRef ref = Challenges.authorizationOf(checkout);
         return new Wait(new GatewayCall(ref, 0, order.total(), order.currency(), "", ""), challenge);
+    }
+
+    private void enqueue(Priority priority, Runnable send) {
+        capacity()
+                .enqueue(priority, dispatcher.loop(), () -> dispatcher.leader().ifLeading(send));
     }
 
     private GatewayCapacity capacity() {

@@ -57,7 +57,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         inspector = new Inspector(orchestrator, dispatcher);
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
-        completions = new EarlyCompletions(context.reactor().loop(), orchestrator, this::completedEarly);
+        completions = new EarlyCompletions(context.reactor(), orchestrator, this::completedEarly);
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
         shoppers = WaitingShoppers.attach(orchestrator, dispatcher, this::isBeingLookedUp);
         expiry = new CheckoutExpiry(

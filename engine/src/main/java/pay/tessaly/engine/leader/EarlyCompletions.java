@@ -13,15 +13,17 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 
 /**
- * Shows a checkout as completed once the ledger has its sales, a commit before its own shard knows. Both the decision
- * and the postings are durable by then, so only the acknowledgement can be lost, and any leader can get that again.
- * No later answer contradicts an early one:
+ * Keeps the rules of level V0_3, at which a checkout is shown as completed once the ledger has its sales, a commit before
+ * its own shard knows. A new leader that can't reach the ledger then can't tell what was shown, so from V0_4 on nothing
+ * is shown early. Until then:
  *
  * <ol>
  *   <li>The acknowledgement is proposed first, so a command that follows the answer is applied after it.
@@ -53,6 +55,7 @@ final class EarlyCompletions implements ReadBarrier {
     private record Waiter(Consumer<Answer> reply, Read read, long commits, boolean caughtUp) {}
 
     private final Loop loop;
+    private final View view;
     private final Orchestrator orchestrator;
     private final Consumer<String> onCompleted;
     private final Map<String, Progress> byId = new HashMap<>();
@@ -67,23 +70,28 @@ final class EarlyCompletions implements ReadBarrier {
     private long committed;
 
     /** @param onCompleted is given the id of each checkout that can now be shown */
-    EarlyCompletions(Loop loop, Orchestrator orchestrator, Consumer<String> onCompleted) {
-        this.loop = loop;
+    EarlyCompletions(Reactor reactor, Orchestrator orchestrator, Consumer<String> onCompleted) {
+        loop = reactor.loop();
+        view = reactor.view();
         this.orchestrator = orchestrator;
         this.onCompleted = onCompleted;
         inheritedUntilMs = loop.nowMs() + INHERITED_WAIT_MS;
-        if (isEnabled()) {
+        if (orchestrator.level() == FeatureLevel.V0_3) {
             orchestrator.postingCheckouts().forEach(checkout -> inherited.add(checkout.key()));
         }
     }
 
-    /** A leader of release 0.2 wouldn't wait for what it inherits. */
-    boolean isEnabled() {
-        return orchestrator.level().atLeast(FeatureLevel.V0_3);
+    /** No leader at another level waits for what it inherits. The cluster's level rises before the shard's is proposed. */
+    private boolean isEnabled() {
+        return orchestrator.level() == FeatureLevel.V0_3
+                && !view.placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     /** Takes an acknowledgement that has just been proposed, for the entries after number {@code after}. */
     void proposed(CheckoutCommand.Posted posted, long after) {
+        if (!isEnabled()) {
+            return;
+        }
         orchestrator.forEachSale(posted.ledgerShard(), after, posted.upTo(), checkout -> {
             Progress progress = byId.computeIfAbsent(checkout.key(), _ -> new Progress(checkout));
             if (--progress.salesLeft == 0) {
@@ -108,6 +116,7 @@ final class EarlyCompletions implements ReadBarrier {
     }
 
     void committed(Checkout completed) {
+        inherited.remove(completed.key());
         Progress progress = byId.remove(completed.key());
         if (progress != null && progress.salesLeft == 0) {
             committed++;

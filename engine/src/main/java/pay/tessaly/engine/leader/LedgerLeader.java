@@ -35,7 +35,7 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     private int takeSpareForRun(int wanted) {
-        return Intake.PAYOUTS.isPaused(context.reactor().view().placement()) ? 0 : admission.takeSpareForRun(wanted);
+        return Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : admission.takeSpareForRun(wanted);
     }
 
     @Override

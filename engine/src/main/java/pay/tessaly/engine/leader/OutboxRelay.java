@@ -145,9 +145,8 @@ final class OutboxRelay {
             var posted = new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]);
             droppedUpTo[ledgerShard] = posted.upTo();
             leader.propose(posted);
-            if (completions.isEnabled()) {
-                completions.proposed(posted, after);
-            }
+            // It may let a waiting read of the history go.
+            leader.ifLeading(() -> completions.proposed(posted, after));
         }
     }
 

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.engine.extension.Coverage;
 import pay.tessaly.money.saga.Ownership;
 
 /**
@@ -90,6 +91,8 @@ final class SplitRole implements LeaderRole {
     public void read(Decoder query, Consumer<Answer> reply) {
         if (stint.isOver()) {
             reply.accept(wait);
+        } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(machine.shard.id(), ownership)) {
+            reply.accept(Answer.unavailable("a shard is being split"));
         } else if (SplitCommand.starts(query)) {
             HistoryPiece piece = HistoryPiece.of(machine.archive, HistoryPiece.Query.read(query));
             reply.accept(

@@ -61,7 +61,12 @@ final class Stint implements Leader {
 
     @Override
     public void later(long delayMs, Runnable task) {
-        leader.later(delayMs, () -> {
+        leader.later(delayMs, () -> ifLeading(task));
+    }
+
+    @Override
+    public void ifLeading(Runnable task) {
+        leader.ifLeading(() -> {
             if (!over) {
                 task.run();
             }

@@ -44,6 +44,10 @@ public final class StaleNode implements Scenario {
         Violation.unless(events.body().path("more").asBoolean(), "the child's events were passed over: %s", events);
         Reply search = ask(stale, "GET", "/v1/search/checkouts?shopper=u", "");
         Violation.unless(search.isRefusal(), "a search left the child out: %s", search);
+        for (String path : List.of("/v1/reconciliation", "/v1/reconciliation/breaks")) {
+            Reply breaks = ask(stale, "GET", path, "");
+            Violation.unless(breaks.isRefusal(), "the child's breaks were left out: %s", breaks);
+        }
         Reply backup = ask(stale, "POST", "/v1/backup", "");
         Violation.unless(backup.isRefusal(), "a backup left the child out: %s", backup);
     }

@@ -10,6 +10,7 @@ import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Fault;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.ChallengedShoppers;
+import pay.tessaly.simulation.payments.LateLook;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -28,6 +29,7 @@ final class ChallengeSuites {
     static Stream<Suites.Listed> all() {
         return Stream.of(
                 new Suites.Listed(new Suite("challenges", Shape::small, ChallengeSuites::underFaults), 20),
+                new Suites.Listed(new Suite("late-look", LateLook::shape, world -> List.of(new LateLook(world))), 8),
                 new Suites.Listed(
                         new Suite(
                                 "split-challenges",

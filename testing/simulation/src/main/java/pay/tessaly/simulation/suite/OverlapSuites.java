@@ -2,10 +2,12 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.script.EarlyCaptureCalls;
 import pay.tessaly.simulation.script.EarlyCompletionCalls;
 import pay.tessaly.simulation.script.FarApart;
+import pay.tessaly.simulation.script.LostAcknowledgement;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 
@@ -25,8 +27,15 @@ final class OverlapSuites {
                         new Suite(
                                 "early-completions",
                                 OverlapSuites::shape,
-                                world -> List.of(new EarlyCompletionCalls(world), new ReplicasAgree(world))),
+                                world -> List.of(new EarlyCompletionCalls(world), new ReplicasAgree(world)),
+                                FeatureLevel.V0_3),
                         12),
+                new Suites.Listed(
+                        new Suite(
+                                "lost-acknowledgement",
+                                LostAcknowledgement::shape,
+                                world -> List.of(new LostAcknowledgement(world))),
+                        4),
                 new Suites.Listed(
                         new Suite(
                                 "far-apart",

@@ -4,6 +4,7 @@ import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.Restores;
@@ -18,6 +19,7 @@ import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.Operator;
 import pay.tessaly.simulation.split.BackupsMidSplit;
 import pay.tessaly.simulation.split.Growth;
+import pay.tessaly.simulation.split.ListedBreaks;
 import pay.tessaly.simulation.split.OldCheckouts;
 import pay.tessaly.simulation.split.SplitAmbush;
 import pay.tessaly.simulation.split.Splitter;
@@ -120,14 +122,14 @@ final class SplitSuites {
                                         .withFaultyMs(6000),
                                 world -> List.of(new BackupsMidSplit(world))),
                         1),
-                new Listed(
-                        new Suite(
-                                "split-unheard",
-                                time -> oneShard(time).withFaultyMs(1),
-                                world -> List.of(new StaleNode(world))),
-                        1),
+                new Listed(scripted("split-unheard", StaleNode::new), 1),
+                new Listed(scripted("split-lists", ListedBreaks::new), 3),
                 new Listed(growth(9, 24), 1),
                 new Listed(growth(24, 48), 0));
+    }
+
+    private static Suite scripted(String name, Function<World, Scenario> script) {
+        return new Suite(name, time -> oneShard(time).withFaultyMs(1), world -> List.of(script.apply(world)));
     }
 
     private static Suite growth(int nodes, int shards) {

@@ -1,0 +1,70 @@
+package pay.tessaly.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Splits and drains count on no node that is dead or short of disk. */
+class UnfitHostTest {
+    private static final int SHARDS = 6;
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(4, 0).withShards(2, 1));
+
+    @Test
+    void aSplitPassesAnImpairedNodeOver() {
+        world.found();
+        world.machine("n3").disk().setNearlyFull(true);
+        time.passMs(10_000);
+
+        assertThat(split().shards().stream().skip(4))
+                .allMatch(child ->
+                        !child.involves("n3") && child.assignments().stream().allMatch(seat -> seat.epoch() == 1));
+    }
+
+    @Test
+    void aSplitEndsThoughADiskFillsAsItBegins() {
+        world.found();
+        time.passMs(5000);
+        Machine full = world.machine("n3");
+        full.disk().setNearlyFull(true);
+        for (int stall = 0; stall < 20; stall++) {
+            full.stallDisk();
+        }
+
+        assertThat(split().shards()).hasSize(2 + SHARDS);
+    }
+
+    @Test
+    void aDrainThatLeavesTooFewRunningNodesIsRefused() {
+        world.found();
+        world.machine("n3").kill();
+        time.passMs(10_000);
+
+        Reply drain = world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
+        assertThat(drain.status()).isEqualTo(409);
+        assertThat(drain.text("detail")).contains("start n3 again");
+        assertThat(world.client().await("DELETE", "/v1/cluster/nodes/n3", "").status())
+                .isEqualTo(200);
+    }
+
+    private Placement split() {
+        world.client().insist("PUT", "/v1/cluster/checkout-shards", "{\"count\": " + SHARDS + '}', _ -> {});
+        assertThat(time.passUntil(() -> owningChildren() == SHARDS - 2, 60_000)).isTrue();
+        return world.placement().orElseThrow();
+    }
+
+    private long owningChildren() {
+        return world.placement().orElseThrow().splits().all().stream()
+                .filter(split -> split.stage() == Split.Stage.OWNING)
+                .count();
+    }
+}
