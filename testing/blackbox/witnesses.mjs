@@ -81,7 +81,7 @@ export async function listAll(rig, path, field) {
   }
 }
 
-/** @param {Rig} rig */
+/** Without the failures' rows, which a gateway needn't write: the script knows what it has failed. @param {Rig} rig */
 export async function settlementFeed(rig) {
   const pageRows = 5000;
   /** @type {Row[]} */
@@ -93,7 +93,7 @@ export async function settlementFeed(rig) {
       rows.push({ id, type, currency, amount: Number(amount) });
     }
   }
-  return rows;
+  return rows.filter(({ type }) => !type.endsWith("_failure"));
 }
 
 export const ASKED_TYPES = ["authorization", "capture", "void", "refund", "payout"];

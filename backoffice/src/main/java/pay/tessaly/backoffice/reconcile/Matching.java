@@ -362,6 +362,10 @@ final class Matching {
         };
         Difference.Cause cause =
                 movement.type().isUnknown() ? Difference.Cause.UNKNOWN_ROW : Difference.Cause.MISSING_IN_LEDGER;
+        if (!movement.type().isLateFact() && archive.find(LateFact.key(movement.id())) != null) {
+            // Its failure is booked, so the shard knows the operation even if its saga no longer has it.
+            cause = Difference.Cause.DUPLICATE;
+        }
         Movement other = null;
         for (Booked booked : own) {
             Movement candidate = booked.movement();

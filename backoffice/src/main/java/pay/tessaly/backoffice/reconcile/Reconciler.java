@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -44,6 +45,8 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Reactor reactor;
     private final Leader leader;
     private final Matching matching;
+    private final Mending mending;
+    private final FailureTotals failures;
     private final FeedWitness witness;
     private final Runnable stopWitnessing;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
@@ -70,6 +73,8 @@ final class Reconciler implements StateMachineExtension.Duty {
         startedMs = reactor.loop().nowMs();
         proposedAdvances = state.advances();
         var references = new References(reactor.view().placement().clusterName());
+        mending = new Mending(extension.archive(), state, references, this::propose);
+        failures = new FailureTotals(state, extension.feeds().size());
         matching = new Matching(
                 extension.archive(), state, references, extension.feeds().size(), this::propose, startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references);
@@ -144,7 +149,9 @@ final class Reconciler implements StateMachineExtension.Duty {
                 fetch(cursor, nowMs);
             }
         }
-        if (matching.work(nowMs) && !workDue) {
+        boolean moreToMend = mending.work();
+        boolean moreToCount = failures.work();
+        if ((matching.work(nowMs) || moreToMend || moreToCount) && !workDue) {
             workDue = true;
             leader.later(1, () -> {
                 workDue = false;
@@ -239,6 +246,8 @@ final class Reconciler implements StateMachineExtension.Duty {
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
+            case ReconcileCommand.Correct _, ReconcileCommand.Mended _ ->
+                throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;
         };
     }
@@ -320,9 +329,11 @@ final class Reconciler implements StateMachineExtension.Duty {
         if (ownership().isFilling() && !ownership().hasCaughtUp()) {
             // Its parent still answers for everything, and a long copy mustn't hold the whole cluster's status back.
             var feeds = Collections.nCopies(matching.cursors().size(), new ShardStatus.Feed(Long.MAX_VALUE, ""));
-            return new ShardStatus(state.atGateway(), state.inLedger(), 0, 0, 0, 0, 0, feeds);
+            return new ShardStatus(state.atGateway(), state.inLedger(), 0, 0, 0, 0, 0, feeds, List.of());
         }
-        boolean rests = matching.waiting() == 0
+        boolean isBehind = failures.work() || state.needsMending();
+        boolean rests = !isBehind
+                && matching.waiting() == 0
                 && matching.hasScannedAll()
                 && !matching.hasChanged()
                 && state.advances() == proposedAdvances
@@ -333,13 +344,14 @@ final class Reconciler implements StateMachineExtension.Duty {
                 state.matched(),
                 matching.waiting(),
                 state.breaks().openCount(),
-                committedUpToMs == Matching.NEVER
+                committedUpToMs == Matching.NEVER || isBehind
                         ? ShardStatus.UNKNOWN
                         : reactor.loop().nowMs() - committedUpToMs,
                 rests ? extension.archive().end() : ShardStatus.UNKNOWN,
                 matching.cursors().stream()
                         .map(cursor -> new ShardStatus.Feed(cursor.takenSeq, cursor.problem))
-                        .toList());
+                        .toList(),
+                state.books().level().atLeast(FeatureLevel.V0_4) ? failures.byGateway() : List.of());
     }
 
     @Override

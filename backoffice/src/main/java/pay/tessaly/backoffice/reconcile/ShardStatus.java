@@ -11,6 +11,7 @@ import pay.tessaly.money.reconcile.Sums;
  *
  * @param lagMs the age of the oldest thing that it may not have looked at, or {@link #UNKNOWN}
  * @param restsAt if it has nothing in flight or uncommitted, the end of its archive; otherwise {@link #UNKNOWN}
+ * @param failures for each gateway, what the shard's late failures add to its balance. It is empty below V0_4
  */
 public record ShardStatus(
         Sums atGateway,
@@ -20,7 +21,8 @@ public record ShardStatus(
         int openBreaks,
         long lagMs,
         long restsAt,
-        List<Feed> feeds)
+        List<Feed> feeds,
+        List<Sums> failures)
         implements Encodable {
     public static final long UNKNOWN = -1;
 
@@ -32,6 +34,9 @@ public record ShardStatus(
         inLedger.write(out);
         out.number(matched).number(waiting).number(openBreaks).number(lagMs).number(restsAt);
         out.list(feeds, (feed, to) -> to.number(feed.position).text(feed.problem));
+        if (!failures.isEmpty()) {
+            out.list(failures, Sums::write);
+        }
     }
 
     public static ShardStatus read(Decoder in) {
@@ -43,6 +48,7 @@ public record ShardStatus(
                 in.count(),
                 in.number(),
                 in.number(),
-                in.list(from -> new Feed(from.number(), from.text())));
+                in.list(from -> new Feed(from.number(), from.text())),
+                in.remaining() > 0 ? in.list(Sums::read) : List.of());
     }
 }

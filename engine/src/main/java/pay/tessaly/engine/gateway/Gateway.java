@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -15,6 +16,11 @@ public interface Gateway {
 
     /** Which of several gateways that share nothing serves this call. */
     int placeOf(OperationRef ref);
+
+    /** @param owner see {@link OperationRef#owner} */
+    static int placeOf(String owner, int gateways) {
+        return gateways == 1 ? 0 : HashRange.of("gateway:" + owner, gateways);
+    }
 
     /** What a callback's operation must have to be this call's. */
     long fingerprint(GatewayCall call);

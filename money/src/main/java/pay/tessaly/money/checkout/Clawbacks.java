@@ -3,6 +3,8 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -52,13 +54,17 @@ public final class Clawbacks {
     public interface Suspense {
         /** Replaces the amount of a break, or with number 0 opens one. Returns its number. */
         int restate(int breakNumber, Excess excess, long nowMs);
+
+        /**
+         * Finds the breaks that hold an excess which is posted already. If those of these numbers that are the leg's don't add
+         * up to it, a new one takes their place.
+         */
+        List<Integer> reclaim(List<Integer> breakNumbers, Excess excess, long nowMs);
     }
 
     private final Orchestrator shard;
     private final Refundable refundable;
-    private Suspense suspense = (_, _, _) -> {
-        throw new IllegalStateException("only a shard that is reconciled has late facts");
-    };
+    private @Nullable Suspense suspense;
 
     Clawbacks(Orchestrator shard, Refundable refundable) {
         this.shard = shard;
@@ -67,6 +73,10 @@ public final class Clawbacks {
 
     public void keepExcessIn(Suspense breaks) {
         suspense = breaks;
+    }
+
+    private Suspense suspense() {
+        return requireNonNull(suspense, "only a shard that is reconciled has late facts");
     }
 
     /** Whether the fact agrees with those that its leg has already. */
@@ -102,7 +112,7 @@ public final class Clawbacks {
             case CAPTURE_FAILURE -> balance.captureFailed = true;
             case REFUND_FAILURE -> {
                 if (returned != null) {
-                    balance.giveBack(returned);
+                    balance.giveBack(returned, context.level());
                 } else if (checkout.isFinal() || !context.level().atLeast(FeatureLevel.V0_4)) {
                     balance.reversalReturned += fact.amount;
                 } else {
@@ -161,7 +171,7 @@ public final class Clawbacks {
     /** After one of the leg's refunds has ended. */
     void review(String checkoutId, String seller, Context context) {
         LegBalance balance = refundable.find(checkoutId, seller);
-        if (!balance.capture.isEmpty()) {
+        if (!balance.capture.isEmpty() || balance.mayBeUneven) {
             Checkout checkout = (Checkout) requireNonNull(shard.find(checkoutId));
             new Review(checkout, checkout.order().legOf(seller), balance, context).run(false);
         }
@@ -185,13 +195,32 @@ public final class Clawbacks {
         }
         balance.bySeller += bySeller;
         balance.chargedBack += bySeller;
-        // A leg follows one break. Any further one stays as it is, for an operator.
+        // Any further break is left to the leg's correction.
         if (excess > 0 && balance.breakNumber == 0) {
             balance.chargedBack += excess;
             balance.excess = excess;
             balance.breakNumber = breakNumber;
         }
         refundable.save(chargeback.checkout, chargeback.seller, balance);
+    }
+
+    Verdict correct(Checkout checkout, Correction correction, Context context) {
+        LegBalance balance = refundable.find(correction.checkout(), correction.seller());
+        if (!balance.corrected) {
+            balance.corrected = true;
+            balance.mayBeUneven = true;
+            balance.chargedBack += correction.chargedBack();
+            balance.bySeller += correction.bySeller();
+            balance.excess += correction.chargedBack() - correction.bySeller();
+            balance.addToRefunded(correction.refunded(), correction.refundedFee(), correction.refundedTax());
+            Review review = new Review(checkout, checkout.order().legOf(correction.seller()), balance, context);
+            review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber))
+                    .filter(number -> number != 0)
+                    .distinct()
+                    .toList());
+            review.run(false);
+        }
+        return Verdict.OK;
     }
 
     /** Brings one leg's entries in line with its state. Debits of the seller go first, so that no payout slips between. */
@@ -242,7 +271,30 @@ public final class Clawbacks {
             post(held - balance.held, EntryKind.CLAWBACK_HELD, EntryKind.CLAWBACK_RELEASED);
             balance.held = held;
             suspend(takenBack - balance.bySeller - balance.unsold - held + Math.min(0, balance.chargedBack));
+            if (balance.mayBeUneven) {
+                evenOut();
+            }
             refundable.save(checkout.key(), sold.seller(), balance);
+        }
+
+        /** A refund's shares are fixed when it is reserved, and are in proportion only together with all that came before. */
+        private void evenOut() {
+            Split whole = sold.split();
+            Split given = balance.refunded;
+            long fee = ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()) - balance.evenedFee;
+            long tax = ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()) - balance.evenedTax;
+            if ((fee != 0 || tax != 0) && refundsInFlight().isEmpty()) {
+                postRounding(EntryKind.ROUNDING_KEPT, Math.max(0, -fee), Math.max(0, -tax));
+                postRounding(EntryKind.ROUNDING_RETURNED, Math.max(0, fee), Math.max(0, tax));
+                balance.evenedFee += fee;
+                balance.evenedTax += tax;
+            }
+        }
+
+        private void postRounding(EntryKind kind, long fee, long tax) {
+            if (fee + tax > 0) {
+                post(kind, new Split(fee + tax, fee, tax), "");
+            }
         }
 
         void makeRoom(long amount) {
@@ -315,18 +367,29 @@ public final class Clawbacks {
                     .toList();
         }
 
+        void reclaim(List<Integer> breakNumbers) {
+            List<Integer> own = suspense().reclaim(breakNumbers, excessOf(balance.excess), context.nowMs());
+            balance.breakNumber = own.isEmpty() ? 0 : own.getFirst();
+            balance.furtherBreaks = own.stream().skip(1).toList();
+        }
+
         private void suspend(long excess) {
             if (excess != balance.excess) {
-                Kind kind = excess > 0
-                        ? (balance.captureFailed ? Kind.CAPTURE_FAILURE : Kind.CHARGEBACK)
-                        : (balance.reversalReturned > 0 ? Kind.REFUND_FAILURE : Kind.CHARGEBACK_REVERSAL);
-                Fact cause = new Fact(
-                        kind, checkout.key(), sold.seller(), balance.capture, balance.operation, Math.abs(excess), "");
-                int number = suspense.restate(
-                        balance.breakNumber, new Excess(cause, checkout.order().currency(), excess), context.nowMs());
+                balance.furtherBreaks.forEach(number -> suspense().restate(number, excessOf(0), context.nowMs()));
+                balance.furtherBreaks = List.of();
+                int number = suspense().restate(balance.breakNumber, excessOf(excess), context.nowMs());
                 balance.excess = excess;
                 balance.breakNumber = excess == 0 ? 0 : number;
             }
+        }
+
+        private Excess excessOf(long amount) {
+            Kind kind = amount > 0
+                    ? (balance.captureFailed ? Kind.CAPTURE_FAILURE : Kind.CHARGEBACK)
+                    : (balance.reversalReturned > 0 ? Kind.REFUND_FAILURE : Kind.CHARGEBACK_REVERSAL);
+            Fact cause = new Fact(
+                    kind, checkout.key(), sold.seller(), balance.capture, balance.operation, Math.abs(amount), "");
+            return new Excess(cause, checkout.order().currency(), amount);
         }
 
         private void post(long change, EntryKind ifMore, EntryKind ifLess) {
@@ -336,15 +399,12 @@ public final class Clawbacks {
         }
 
         private void post(EntryKind kind, Split split) {
+            post(kind, split, balance.operation);
+        }
+
+        private void post(EntryKind kind, Split split, String operation) {
             context.post(
-                    new Entry(
-                            kind,
-                            sold.seller(),
-                            checkout.order().currency(),
-                            split,
-                            checkout.key(),
-                            "",
-                            balance.operation),
+                    new Entry(kind, sold.seller(), checkout.order().currency(), split, checkout.key(), "", operation),
                     null);
         }
     }

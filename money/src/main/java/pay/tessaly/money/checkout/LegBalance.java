@@ -1,8 +1,10 @@
 package pay.tessaly.money.checkout;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
 
 /** What has left one leg since its capture. Only a leg with a refund or a late fact has one on record. */
@@ -10,7 +12,7 @@ final class LegBalance implements Encodable {
     /** Refunds that are reserved or paid, and {@link #unsold}: all that gave back fee and tax. */
     Split refunded = Split.whole(0);
 
-    /** The capture that the late facts name, or empty if there are none. Then nothing below is stored. */
+    /** The capture that the late facts name, or empty if there are none. Then nothing below is stored, unless it {@link #mayBeUneven}. */
     String capture = "";
 
     /** The gateway's id of the latest of them. */
@@ -33,18 +35,36 @@ final class LegBalance implements Encodable {
     /** The break that has the excess, or 0. */
     int breakNumber;
 
+    /** Release 0.2 opened a break for each chargeback. These share the excess with the first, until it next changes. */
+    List<Integer> furtherBreaks = List.of();
+
+    /** Whether it has had its {@link Correction}. */
+    boolean corrected;
+
+    /** Whether a refund's share has left {@link #refunded} since V0_4. The shares that remain may then be out of proportion. */
+    boolean mayBeUneven;
+
+    // What has gone back beside those shares, to even that out. Either may be negative.
+    long evenedFee;
+    long evenedTax;
+
     long refundable(Split leg) {
         return leg.amount() - refunded.amount() - bySeller;
     }
 
+    void giveBack(Split share, FeatureLevel level) {
+        mayBeUneven |= level.atLeast(FeatureLevel.V0_4);
+        addToRefunded(-share.amount(), -share.fee(), -share.tax());
+    }
+
     /**
-     * Takes a refund off the totals. Release 0.2 mixed chargebacks into them, and taking those out again can leave fee or
-     * tax a unit away from the refunds' own sum, so the result is kept within bounds.
+     * Release 0.2 mixed chargebacks into the totals. Until its {@link Correction}, a leg's fee or tax can be a unit away from
+     * the refunds' own sum, so the result is kept within bounds.
      */
-    void giveBack(Split share) {
-        long amount = refunded.amount() - share.amount();
-        long fee = Math.clamp(refunded.fee() - share.fee(), 0, amount);
-        refunded = new Split(amount, fee, Math.clamp(refunded.tax() - share.tax(), 0, amount - fee));
+    void addToRefunded(long moreAmount, long moreFee, long moreTax) {
+        long amount = refunded.amount() + moreAmount;
+        long fee = Math.clamp(refunded.fee() + moreFee, 0, amount);
+        refunded = new Split(amount, fee, Math.clamp(refunded.tax() + moreTax, 0, amount - fee));
     }
 
     /** By a client's refunds that are reserved or paid. */
@@ -64,13 +84,17 @@ final class LegBalance implements Encodable {
     @Override
     public void write(Encoder out) {
         refunded.write(out);
-        if (!capture.isEmpty()) {
+        if (!capture.isEmpty() || mayBeUneven) {
             out.text(capture)
                     .text(operation)
                     .number(chargedBack)
                     .flag(captureFailed)
                     .number(reversalReturned);
             out.number(bySeller).number(unsold).number(held).number(excess).number(breakNumber);
+        }
+        if (corrected || mayBeUneven) {
+            out.flag(corrected).list(furtherBreaks, (each, to) -> to.number(each));
+            out.flag(mayBeUneven).number(evenedFee).number(evenedTax);
         }
     }
 
@@ -89,6 +113,13 @@ final class LegBalance implements Encodable {
             balance.held = in.number();
             balance.excess = in.number();
             balance.breakNumber = in.count();
+        }
+        if (in.remaining() > 0) {
+            balance.corrected = in.flag();
+            balance.furtherBreaks = in.list(Decoder::count);
+            balance.mayBeUneven = in.flag();
+            balance.evenedFee = in.number();
+            balance.evenedTax = in.number();
         }
         return balance;
     }

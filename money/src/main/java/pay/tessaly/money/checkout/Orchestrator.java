@@ -333,11 +333,23 @@ public final class Orchestrator implements SagaStateMachine {
     /** Books what the gateway says of a checkout that this shard has. */
     public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
         Context context = new Context(nowMs, outbox, effects, clawbacks, level);
-        Returns before = returnsOf(fact.checkout());
-        change(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
+        changeReturns(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
+    }
+
+    /** It counts once for each leg. */
+    public void correct(Correction correction, long nowMs, Effects effects) {
+        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
+        if (ownership.owns(correction.checkout())) {
+            changeReturns(correction.checkout(), checkout -> clawbacks.correct(checkout, correction, context), context);
+        }
+    }
+
+    private void changeReturns(String id, Function<Checkout, Verdict> event, Context context) {
+        Returns before = returnsOf(id);
+        change(id, event, context);
         // An order of release 0.2 would get a new version even if nothing that it shows had changed.
-        if (!level.atLeast(FeatureLevel.V0_4) || !before.equals(returnsOf(fact.checkout()))) {
-            refunding.restate(fact.checkout(), context);
+        if (!level.atLeast(FeatureLevel.V0_4) || !before.equals(returnsOf(id))) {
+            refunding.restate(id, context);
         }
     }
 
@@ -367,7 +379,7 @@ public final class Orchestrator implements SagaStateMachine {
         return refunds;
     }
 
-    long firstLevelEnd() {
+    public long firstLevelEnd() {
         return firstLevelEnd;
     }
 

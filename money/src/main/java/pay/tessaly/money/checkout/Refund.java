@@ -90,7 +90,7 @@ public final class Refund extends OneStepSaga {
             post(EntryKind.REFUND_PAID, step.operation(), context);
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
         } else if (step.isDeclined()) {
-            refundable.giveBack(Saga.ownerOf(key), seller, split);
+            refundable.giveBack(Saga.ownerOf(key), seller, split, context.level());
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
             post(EntryKind.REFUND_FAILED, "", context);
         }

@@ -27,9 +27,9 @@ public record Refundable(Archive archive) {
         return share;
     }
 
-    void giveBack(String checkout, String seller, Split share) {
+    void giveBack(String checkout, String seller, Split share, FeatureLevel level) {
         LegBalance balance = find(checkout, seller);
-        balance.giveBack(share);
+        balance.giveBack(share, level);
         save(checkout, seller, balance);
     }
 
@@ -42,7 +42,7 @@ public record Refundable(Archive archive) {
         archive.append(Stored.REFUNDABLE, key(checkout, seller), balance);
     }
 
-    private static String key(String checkout, String seller) {
+    static String key(String checkout, String seller) {
         return checkout + '#' + seller;
     }
 }

@@ -67,7 +67,10 @@ public enum EntryKind {
     FUNDS_DEFERRED(new Move(PAYABLE, Account.PENDING, Part.WHOLE)),
     /** Comes before a debit of such a leg, and covers it. */
     FUNDS_DRAWN(new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
-    FUNDS_RELEASED(new Move(Account.PENDING, PAYABLE, Part.WHOLE));
+    FUNDS_RELEASED(new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
+    /** A leg's refunds have given back less fee or tax than their share, because others among them were declined. */
+    ROUNDING_RETURNED(new Move(FEES, PAYABLE, Part.FEE), new Move(TAX, PAYABLE, Part.TAX)),
+    ROUNDING_KEPT(new Move(PAYABLE, FEES, Part.FEE), new Move(PAYABLE, TAX, Part.TAX));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -102,7 +105,9 @@ public enum EntryKind {
 
     /** Whether it follows from the gateway's own record, so that no saga waits for it. */
     public boolean isFromReconciliation() {
-        return compareTo(CHARGEBACK) >= 0 && compareTo(TRANSFER_FROM_BANK) <= 0;
+        return (compareTo(CHARGEBACK) >= 0 && compareTo(TRANSFER_FROM_BANK) <= 0)
+                || this == ROUNDING_RETURNED
+                || this == ROUNDING_KEPT;
     }
 
     boolean movesPendingFunds() {

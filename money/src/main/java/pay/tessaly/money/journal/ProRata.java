@@ -43,6 +43,20 @@ public final class ProRata {
         return new Split(amount, after[FEE] - before[FEE], after[TAX] - before[TAX]);
     }
 
+    /**
+     * What must be added to the fee or tax that refunds have given back, to bring it within one unit of its share. A whole
+     * refund's share is exact.
+     *
+     * @param part the whole's fee or tax
+     */
+    public static long shortfall(long part, long whole, long given, long refunded) {
+        BigInteger[] share = product(part, refunded).divideAndRemainder(BigInteger.valueOf(whole));
+        long floor = share[0].longValueExact();
+        boolean isExact = share[1].signum() == 0;
+        long slack = isExact && refunded > 0 && refunded < whole ? 1 : 0;
+        return Math.clamp(given, floor - slack, floor + (isExact ? slack : 1)) - given;
+    }
+
     private static long[] parties(Split split) {
         return new long[] {split.fee(), split.tax(), split.amount() - split.fee() - split.tax()};
     }

@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One shard's breaks, and their entries. A restore can bring millions, so they live in the archive, with a bit each here. */
-public final class Breaks implements Encodable {
+public final class Breaks implements Encodable, Clawbacks.Suspense {
     private final int shard;
     private final Archive archive;
     private final Books books;
@@ -91,9 +91,48 @@ public final class Breaks implements Encodable {
      * operation that changed it, so that each operation's entries still add up to its row. The totals get each fact whole
      * elsewhere, so the excess isn't counted apart.
      */
-    int restate(int number, Clawbacks.Excess excess, long nowMs) {
+    @Override
+    public int restate(int number, Clawbacks.Excess excess, long nowMs) {
+        Difference now = differenceOf(excess);
+        Break earlier = number == 0 ? null : find(number);
+        if (earlier == null) {
+            add(now, new Sums(), nowMs);
+            return count;
+        }
+        moveFromSuspense(earlier, -1, nowMs);
+        post(earlier, excess.cause().operation(), -1, EntryKind.BREAK_SURPLUS, EntryKind.BREAK_SHORTFALL, nowMs);
+        if (excess.amount() == 0) {
+            save(earlier.changed(earlier.difference(), Break.Resolution.MATCHED, nowMs));
+        } else {
+            moveToSuspense(save(earlier.changed(now, Break.Resolution.OPEN, nowMs)), 1, new Sums(), nowMs);
+        }
+        return number;
+    }
+
+    /** Only a resolution is taken back. What is in suspense stays there, under another break. */
+    @Override
+    public List<Integer> reclaim(List<Integer> numbers, Clawbacks.Excess excess, long nowMs) {
+        List<Break> own = numbers.stream()
+                .map(number -> requireNonNull(find(number)))
+                .filter(each -> each.resolution() != Break.Resolution.MATCHED
+                        && each.difference().checkout().equals(excess.cause().checkout())
+                        && each.difference().seller().equals(excess.cause().seller()))
+                .toList();
+        if (own.stream().mapToLong(each -> -each.difference().either().net()).sum() == excess.amount()) {
+            return own.stream().map(Break::number).toList();
+        }
+        for (Break each : own) {
+            moveFromSuspense(each, -1, nowMs);
+            save(each.changed(each.difference(), Break.Resolution.MATCHED, nowMs));
+        }
+        return excess.amount() == 0
+                ? List.of()
+                : List.of(open(differenceOf(excess), nowMs).number());
+    }
+
+    private static Difference differenceOf(Clawbacks.Excess excess) {
         Clawbacks.Fact cause = excess.cause();
-        Difference now = new Difference(
+        return new Difference(
                 excess.amount() > 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.UNDER_REFUNDED,
                 new Movement(
                         cause.operation(),
@@ -105,19 +144,6 @@ public final class Breaks implements Encodable {
                 "",
                 cause.checkout(),
                 cause.seller());
-        Break earlier = number == 0 ? null : find(number);
-        if (earlier == null) {
-            add(now, new Sums(), nowMs);
-            return count;
-        }
-        moveFromSuspense(earlier, -1, nowMs);
-        post(earlier, cause.operation(), -1, EntryKind.BREAK_SURPLUS, EntryKind.BREAK_SHORTFALL, nowMs);
-        if (excess.amount() == 0) {
-            save(earlier.changed(earlier.difference(), Break.Resolution.MATCHED, nowMs));
-        } else {
-            moveToSuspense(save(earlier.changed(now, Break.Resolution.OPEN, nowMs)), 1, new Sums(), nowMs);
-        }
-        return number;
     }
 
     /**
@@ -153,12 +179,12 @@ public final class Breaks implements Encodable {
 
     /** Books a break that no later record can complete. */
     void add(Difference found, Sums cleared, long nowMs) {
+        moveToSuspense(open(found, nowMs), 1, cleared, nowMs);
+    }
+
+    private Break open(Difference found, long nowMs) {
         count++;
-        moveToSuspense(
-                save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", "", nowMs)),
-                1,
-                cleared,
-                nowMs);
+        return save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", "", nowMs));
     }
 
     /** Answers with the break as it now is, which shows the caller whether its own resolution took effect. */

@@ -82,7 +82,11 @@ record FirstLevelChargebacks(Orchestrator shard) {
         Break found = records.getLast().kind() == Stored.BREAK
                 ? Break.read(records.getLast().value())
                 : null;
-        if (found != null && found.difference().cause() != Difference.Cause.OVER_REFUNDED) {
+        // Release 0.3 also took another chargeback's break, if that was the next to be resolved.
+        if (found != null
+                && (found.difference().cause() != Difference.Cause.OVER_REFUNDED
+                        || (shard.level().atLeast(FeatureLevel.V0_4)
+                                && !found.difference().either().id().equals(fact.id())))) {
             found = null;
         }
         shard.clawbacks()

@@ -5,6 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.saga.OperationRef;
 
 /** Everything that can change a shard's {@link Reconciliation}. */
@@ -47,6 +48,12 @@ public sealed interface ReconcileCommand extends Encodable {
             long amount)
             implements ReconcileCommand {}
 
+    /** Since V0_4, and only from a checkout shard's leader. */
+    record Correct(Correction correction) implements ReconcileCommand {}
+
+    /** The leader has proposed all that mends the bookings of earlier releases. Since V0_4. */
+    record Mended() implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -69,6 +76,8 @@ public sealed interface ReconcileCommand extends Encodable {
                     out.number(version);
                 }
             }
+            case Correct(Correction correction) -> correction.write(out.number(30));
+            case Mended() -> out.number(31);
             case BookRow(Movement row) -> row.write(out.number(3));
             case ResolveUnknown asked -> {
                 Break.writeKeyName(
@@ -109,6 +118,8 @@ public sealed interface ReconcileCommand extends Encodable {
                         tag == 4 ? "" : in.text(),
                         tag == 4 ? 0 : in.number());
             case 5 -> new SavePosition(in.count(), Position.read(in));
+            case 30 -> new Correct(Correction.read(in));
+            case 31 -> new Mended();
             default -> throw MalformedException.unknown("reconciliation command", tag);
         };
     }

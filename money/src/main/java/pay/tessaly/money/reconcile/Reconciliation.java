@@ -12,6 +12,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -35,6 +36,7 @@ public final class Reconciliation implements Encodable {
     private final Sums inLedger = new Sums();
     private final Map<Integer, Position> positions = new TreeMap<>();
     private FeatureLevel level = FeatureLevel.V0_2;
+    private boolean needsMending;
     private long matched;
     private long advances;
     private int lateFacts;
@@ -47,7 +49,7 @@ public final class Reconciliation implements Encodable {
         breaks = new Breaks(shard, archive, books);
         books.declines().bookFailuresWith(failures);
         if (books instanceof CheckoutBooks checkouts) {
-            checkouts.shard().clawbacks().keepExcessIn(breaks::restate);
+            checkouts.shard().clawbacks().keepExcessIn(breaks);
         }
         if (books instanceof PayoutBooks payouts) {
             payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(payouts.shard(), this));
@@ -66,6 +68,18 @@ public final class Reconciliation implements Encodable {
                 atGateway.add(cleared);
                 inLedger.add(cleared);
                 yield resolved;
+            }
+            case ReconcileCommand.Correct(Correction correction) -> {
+                if (books instanceof CheckoutBooks checkouts) {
+                    checkouts
+                            .shard()
+                            .correct(correction, nowMs, checkouts.effects().get());
+                }
+                yield Verdict.OK;
+            }
+            case ReconcileCommand.Mended() -> {
+                needsMending = false;
+                yield Verdict.OK;
             }
             case ReconcileCommand.SavePosition(int gateway, Position position) -> {
                 positions.put(gateway, position);
@@ -201,7 +215,19 @@ public final class Reconciliation implements Encodable {
                 }
             }
         }
+        if (!level.atLeast(FeatureLevel.V0_4) && next.atLeast(FeatureLevel.V0_4)) {
+            // The child of a split doesn't count the late facts that it has inherited.
+            needsMending = books instanceof CheckoutBooks
+                    && (lateFacts > 0
+                            || breaks.openCount() > 0
+                            || !books.ownership().isWhole());
+        }
         level = next;
+    }
+
+    /** Whether its leader has yet to look for what earlier releases booked wrongly. */
+    public boolean needsMending() {
+        return needsMending;
     }
 
     private long positionOf(int lateFact) {
@@ -282,6 +308,9 @@ public final class Reconciliation implements Encodable {
         if (level.atLeast(FeatureLevel.V0_3)) {
             out.list(positions.entrySet(), (each, to) -> each.getValue().write(to.number(each.getKey())));
         }
+        if (level.atLeast(FeatureLevel.V0_4)) {
+            out.flag(needsMending);
+        }
     }
 
     public void load(Decoder in) {
@@ -295,5 +324,6 @@ public final class Reconciliation implements Encodable {
         for (int left = level.atLeast(FeatureLevel.V0_3) ? in.count() : 0; left > 0; left--) {
             positions.put(in.count(), Position.read(in));
         }
+        needsMending = level.atLeast(FeatureLevel.V0_4) && in.flag();
     }
 }

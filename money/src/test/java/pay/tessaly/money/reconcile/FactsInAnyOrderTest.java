@@ -1,6 +1,7 @@
 package pay.tessaly.money.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static pay.tessaly.money.reconcile.ReconciledShop.LEG;
 
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LegTerms;
-import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement.Type;
@@ -45,10 +45,10 @@ class FactsInAnyOrderTest {
 
         private final Set<OperationRef> called = new HashSet<>();
         private final List<String> lateFacts = new ArrayList<>();
-        private final List<String> standingRefunds = new ArrayList<>();
         private int operations;
         private long heldOfA;
         private long heldOfB;
+        private long refunded;
         private long disputed;
         private boolean captureFailed;
         private boolean reversalFailedAfterTheEnd;
@@ -57,7 +57,7 @@ class FactsInAnyOrderTest {
             this.seed = seed;
             random = new Random(seed * 0x9E3779B97F4A7C15L);
             boolean perLeg = random.nextInt(4) == 0;
-            shop = new ReconciledShop(FeatureLevel.LATEST, perLeg, LEG);
+            shop = new ReconciledShop(FeatureLevel.LATEST, perLeg, LEG, Split.whole(5));
             if (perLeg) {
                 var whole = new LegTerms(LegTerms.UNSET, LegTerms.UNSET, LegTerms.UNSET);
                 List.of("a", "b")
@@ -138,9 +138,7 @@ class FactsInAnyOrderTest {
                 answer(ref, Outcome.Result.SUCCEEDED, id);
                 heldOfA += ofB ? 0 : row.net();
                 heldOfB += ofB ? row.net() : 0;
-                if (ref.kind() == Kind.REFUND) {
-                    standingRefunds.add(ref.part());
-                }
+                refunded += ref.kind() == Kind.REFUND ? call.amount() : 0;
             }
             if (isCapture && !ofB) {
                 captureFailed = fails;
@@ -221,26 +219,20 @@ class FactsInAnyOrderTest {
             String story = "seed " + seed;
             Checkout checkout = shop.checkout();
             assertThat(checkout.isFinal()).as(story).isTrue();
-            Split kept = checkout.isSold(0) && !captureFailed ? LEG : Split.whole(0);
-            for (String id : kept.amount() == 0 ? List.<String>of() : standingRefunds) {
-                kept = kept.minus(((Refund) shop.shard().find(Saga.key("c", id))).split());
-            }
-            long earned = Math.max(0, kept.amount() - disputed);
+            long kept = checkout.isSold(0) && !captureFailed ? LEG.amount() - refunded : 0;
+            long earned = Math.max(0, kept - disputed);
+            long fee = shop.balance(Account.FEES);
+            long tax = shop.balance(Account.TAX);
             assertThat(List.of(
                             -shop.balance(Account.CLEARING),
-                            shop.payable(),
-                            shop.balance(Account.FEES),
-                            shop.balance(Account.TAX),
+                            shop.payable() + fee + tax,
                             shop.balance(Account.SUSPENSE),
                             shop.balance(Account.REFUNDS_DUE)))
                     .as(story)
-                    .containsExactly(
-                            heldOfA + heldOfB,
-                            earned - kept.fee() - kept.tax(),
-                            kept.fee(),
-                            kept.tax(),
-                            heldOfA - earned,
-                            0L);
+                    .containsExactly(heldOfA + heldOfB, earned, heldOfA - earned, 0L);
+            var rounding = within(kept % LEG.amount() == 0 ? 0 : LEG.amount());
+            assertThat(fee * LEG.amount()).as(story).isCloseTo(LEG.fee() * kept, rounding);
+            assertThat(tax * LEG.amount()).as(story).isCloseTo(LEG.tax() * kept, rounding);
             if (!checkout.isSold(0)
                     && !reversalFailedAfterTheEnd
                     && lateFacts.stream().noneMatch(this::isWin)) {

@@ -200,6 +200,26 @@ class LateFactsTest {
         assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPENSATED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void feeAndTaxGoBackInProportionWhicheverRefundsAreDeclined(int declined) {
+        sell();
+        for (int each = 0; each < 40; each++) {
+            refund("r" + each, 5);
+        }
+        for (int each = 0; each < 40; each++) {
+            shop.settle(REFUND, "r" + each, each % 2 == declined ? DECLINED : SUCCEEDED);
+        }
+        assertThat(shop.balance(Account.FEES)).isBetween(89L, 91L);
+        assertThat(shop.balance(Account.TAX)).isBetween(71L, 73L);
+
+        refund("rest", 900);
+        shop.settle(REFUND, "rest", SUCCEEDED);
+        assertBooks(5, 0, 0);
+        assertThat(List.of(shop.balance(Account.FEES), shop.balance(Account.TAX)))
+                .containsOnly(0L);
+    }
+
     @Test
     void aRefundCanStillFailAfterAnOldChargebackIsConverted() {
         for (long refunded = 1; refunded < 200; refunded++) {

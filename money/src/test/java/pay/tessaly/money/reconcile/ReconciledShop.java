@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Account;
@@ -37,15 +38,15 @@ final class ReconciledShop {
     }
 
     ReconciledShop(FeatureLevel level, boolean manual) {
-        this(level, manual, LEG);
+        this(level, manual, LEG, Split.whole(5));
         settle(OperationRef.Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED);
     }
 
     /** Its authorization is open. */
-    ReconciledShop(FeatureLevel level, boolean manual, Split leg) {
+    ReconciledShop(FeatureLevel level, boolean manual, Split leg, Split other) {
         this.level = level;
         start();
-        List<Order.Leg> legs = List.of(new Order.Leg("a", leg), new Order.Leg("b", Split.whole(5)));
+        List<Order.Leg> legs = List.of(new Order.Leg("a", leg), new Order.Leg("b", other));
         apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
     }
 
@@ -143,6 +144,19 @@ final class ReconciledShop {
                 .getOrDefault("USD", Totals.ofAllAccounts())
                 .balance(account)
                 .longValueExact();
+    }
+
+    /** As the leader does after the upgrade to V0_4. Each correction comes twice, as it may from two leaders. */
+    void mend() {
+        ConversionCheck check = new ConversionCheck(archive, shard);
+        boolean done = false;
+        while (!done) {
+            done = check.read(3);
+        }
+        for (Correction correction : check.corrections()) {
+            reconcile(new ReconcileCommand.Correct(correction));
+            reconcile(new ReconcileCommand.Correct(correction));
+        }
     }
 
     Orchestrator shard() {

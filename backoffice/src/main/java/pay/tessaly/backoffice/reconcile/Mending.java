@@ -1,0 +1,79 @@
+package pay.tessaly.backoffice.reconcile;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.CheckoutBooks;
+import pay.tessaly.money.reconcile.ConversionCheck;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * Mends what earlier releases booked wrongly on a checkout shard, once it has reached V0_4: the chargebacks that came from
+ * release 0.2, and the won disputes that became breaks for lack of their chargeback. Each step can be repeated, so a new
+ * leader starts again.
+ */
+final class Mending {
+    private static final int RECORDS_PER_TURN = 400;
+    private static final int COMMANDS_PER_TURN = 10;
+
+    private final Archive archive;
+    private final Reconciliation state;
+    private final References references;
+    private final Consumer<ReconcileCommand> propose;
+
+    private @Nullable ConversionCheck check;
+    private @Nullable Iterator<Correction> corrections;
+    private int lastBreak;
+    private boolean proposedAll;
+
+    Mending(Archive archive, Reconciliation state, References references, Consumer<ReconcileCommand> propose) {
+        this.archive = archive;
+        this.state = state;
+        this.references = references;
+        this.propose = propose;
+    }
+
+    /** Does a millisecond or two of work. Returns whether more is ready. */
+    boolean work() {
+        if (proposedAll
+                || !state.needsMending()
+                || !(state.books() instanceof CheckoutBooks books)
+                || books.ownership().isFilling()) {
+            return false;
+        }
+        if (check == null) {
+            check = new ConversionCheck(archive, books.shard());
+        }
+        if (corrections == null) {
+            corrections = check.read(RECORDS_PER_TURN) ? check.corrections().iterator() : null;
+        } else if (corrections.hasNext()) {
+            propose.accept(new ReconcileCommand.Correct(corrections.next()));
+        } else {
+            List<Break> open = state.breaks().list(lastBreak, true, COMMANDS_PER_TURN);
+            open.forEach(this::offerAgain);
+            if (open.isEmpty()) {
+                propose.accept(new ReconcileCommand.Mended());
+                proposedAll = true;
+            }
+        }
+        return !proposedAll;
+    }
+
+    /** The break closes when the fact's record is matched. */
+    private void offerAgain(Break found) {
+        lastBreak = found.number();
+        Movement row = found.difference().either();
+        OperationRef capture = references.parse(found.difference().reference());
+        if (row.type() == Movement.Type.CHARGEBACK_REVERSAL && capture != null) {
+            propose.accept(new ReconcileCommand.TakeBack(row, capture));
+        }
+    }
+}

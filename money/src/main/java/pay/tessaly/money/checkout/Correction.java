@@ -1,0 +1,41 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * What a leg's totals lack because of how its chargebacks of release 0.2 were taken over. Each is a difference, so it holds
+ * whatever the leg has had since.
+ *
+ * @param breaks the numbers of those that its chargebacks opened
+ */
+public record Correction(
+        String checkout,
+        String seller,
+        long chargedBack,
+        long bySeller,
+        long refunded,
+        long refundedFee,
+        long refundedTax,
+        List<Integer> breaks)
+        implements Encodable {
+    @Override
+    public void write(Encoder out) {
+        out.text(checkout).text(seller).number(chargedBack).number(bySeller);
+        out.number(refunded).number(refundedFee).number(refundedTax).list(breaks, (each, to) -> to.number(each));
+    }
+
+    public static Correction read(Decoder in) {
+        return new Correction(
+                in.text(),
+                in.text(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.list(Decoder::count));
+    }
+}

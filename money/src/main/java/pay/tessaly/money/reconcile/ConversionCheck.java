@@ -1,0 +1,107 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import pay.tessaly.base.Archive;
+import pay.tessaly.money.checkout.ConvertedLeg;
+import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * Finds the {@link Correction}s of a checkout shard. The upgrade from release 0.2 sees only a leg's last totals, and release
+ * 0.3 could give a chargeback the wrong break. The history has the rest, so this reads it in small steps: once for the legs
+ * that were charged back, and once more for their totals.
+ */
+public final class ConversionCheck {
+    private final Archive archive;
+    private final Orchestrator shard;
+    private final Map<String, ConvertedLeg> legs = new LinkedHashMap<>();
+    private final Map<String, Break> breakByChargeback = new HashMap<>();
+
+    private boolean knowsLegs;
+    private int completeLegs;
+    private long position;
+
+    public ConversionCheck(Archive archive, Orchestrator shard) {
+        this.archive = archive;
+        this.shard = shard;
+    }
+
+    /** Reads up to this many records. Returns whether it has read all that it needs. */
+    public boolean read(int records) {
+        int[] left = {records};
+        archive.scan(position, item -> {
+            if (isAtEndOfPass(item.position())) {
+                return false;
+            }
+            if (knowsLegs) {
+                follow(item);
+            } else {
+                find(item);
+            }
+            position = item.next();
+            return --left[0] > 0;
+        });
+        if (left[0] == 0) {
+            return false;
+        }
+        if (knowsLegs) {
+            return true;
+        }
+        knowsLegs = true;
+        position = 0;
+        return legs.isEmpty();
+    }
+
+    private boolean isAtEndOfPass(long at) {
+        return knowsLegs ? completeLegs == legs.size() : at >= shard.firstLevelEnd();
+    }
+
+    private void find(Archive.Item item) {
+        if (item.kind() == Stored.LATE_FACT) {
+            Booked fact = LateFact.read(item.value()).booked();
+            if (shard.ownership().owns(fact.checkout())) {
+                ConvertedLeg leg = new ConvertedLeg(fact.checkout(), fact.seller());
+                legs.putIfAbsent(leg.key(), leg);
+            }
+        } else if (item.kind() == Stored.BREAK) {
+            Break found = Break.read(item.value());
+            if (found.difference().cause() == Difference.Cause.OVER_REFUNDED) {
+                breakByChargeback.putIfAbsent(found.difference().either().id(), found);
+            }
+        }
+    }
+
+    private void follow(Archive.Item item) {
+        if (item.kind() == Stored.REFUNDABLE) {
+            ConvertedLeg leg = legs.get(item.key());
+            if (leg != null && !leg.isComplete()) {
+                leg.addTotals(item.value());
+                completeLegs += leg.isComplete() ? 1 : 0;
+            }
+        } else if (item.kind() == Stored.LATE_FACT && item.position() < shard.firstLevelEnd()) {
+            Booked fact = LateFact.read(item.value()).booked();
+            ConvertedLeg leg = legs.get(new ConvertedLeg(fact.checkout(), fact.seller()).key());
+            Break own = breakByChargeback.get(fact.movement().id());
+            if (leg != null) {
+                leg.addChargeback(
+                        fact.movement().amount(),
+                        own == null ? 0 : own.difference().either().amount(),
+                        own == null ? 0 : own.number());
+            }
+        }
+    }
+
+    /** Once it has {@link #read} all. */
+    public List<Correction> corrections() {
+        return legs.values().stream()
+                .filter(ConvertedLeg::isComplete)
+                .map(ConvertedLeg::correction)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}
