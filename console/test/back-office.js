@@ -3,26 +3,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { MARKUP, api, open, page, press, see, sell, visit } from "./browser.js";
+import { MARKUP, api, open, page, press, see, sell, until, visit } from "./browser.js";
 
 const LONG = "3f2b8c1e-7a45-4d09-b6e3-91c0aa52d7f4".padEnd(64, "w");
 const SLOW = Array.from({ length: 55 }, (_, number) => `slow-${number}`);
 
 /** @param {string | RegExp} name */
 const row = (name) => page.getByRole("row", { name }).first();
-
-/** @type {(path: string, isReady: (answer: any) => boolean) => Promise<any>} */
-async function until(path, isReady) {
-  for (let tries = 0; tries < 600; tries++) {
-    const answer = await api("GET", path);
-    if (isReady(answer)) {
-      return answer;
-    }
-    await sleep(100);
-  }
-  assert.fail(`${path} never got there`);
-}
 
 /** The texts of the open list, page by page. @param {string} selector */
 async function readPages(selector) {

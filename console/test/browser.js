@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 const PATIENCE_MS = 60_000;
@@ -21,8 +22,9 @@ const executablePath = (process.env.PATH ?? "")
 assert.ok(executablePath, "this test needs chromium on the PATH");
 
 const browser = await chromium.launch({ executablePath });
-export const page = await browser.newPage();
-page.setDefaultTimeout(PATIENCE_MS);
+const context = await browser.newContext();
+export const page = await context.newPage();
+context.setDefaultTimeout(PATIENCE_MS);
 
 /** @type {string[]} Script errors, and whatever the page's policy had to block. */
 const faults = [];
@@ -43,11 +45,43 @@ export const api = async (method, path, body) =>
     await fetch(base + path, { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) })
   ).json();
 
+/** @type {(path: string, isReady: (answer: any) => boolean) => Promise<any>} */
+export async function until(path, isReady) {
+  for (let tries = 0; tries < 600; tries++) {
+    const answer = await api("GET", path);
+    if (isReady(answer)) {
+      return answer;
+    }
+    await sleep(100);
+  }
+  assert.fail(`${path} never got there`);
+}
+
+/** Has the simulated gateway do something by itself. @type {(what: string, body: object) => Promise<any>} */
+export async function simulate(what, body) {
+  const { ports, secrets } = JSON.parse(readFileSync(join(folder, "up.json"), "utf8"));
+  const headers = { authorization: `Bearer ${secrets.gateway_key}` };
+  const request = { method: "POST", headers, body: JSON.stringify(body) };
+  return (await fetch(`http://127.0.0.1:${ports.first}/sim/${what}`, request)).json();
+}
+
+export const otherNode = () => base.replace(/\d+$/, (port) => String(Number(port) + 1));
+
+/** @type {(node: string, place: string, work: (tab: typeof page) => Promise<void>) => Promise<void>} */
+export async function inAnotherTab(node, place, work) {
+  const tab = await context.newPage();
+  await tab.goto(`${node}/#key=${key}`);
+  await tab.getByRole("navigation", { name: "Pages" }).waitFor();
+  await tab.goto(`${node}/#/${place}`);
+  await work(tab);
+  await tab.close();
+}
+
 /** @param {string | RegExp} text */
 export const see = (text) => page.getByText(text).first().waitFor();
 
 /** @param {string} name */
-export const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
+export const press = (name, tab = page) => tab.getByRole("button", { name, exact: true }).last().click();
 
 /** @param {string} name */
 export const open = (name) => page.getByRole("navigation", { name: "Pages" }).getByRole("link", { name }).click();

@@ -5,6 +5,8 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { backOfficeTests, plantBreaks } from "./back-office.js";
 import { MARKUP, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
+import { exactlyOnceTests } from "./exactly-once.js";
+import { trueWordsTests } from "./true-words.js";
 
 test("signing in takes a valid key, and so do the sandbox's controls", async () => {
   assert.equal((await fetch(`${base}/v1/sandbox`, { method: "PUT", body: '{"kill": "n2"}' })).status, 401);
@@ -92,39 +94,14 @@ test("a refund's dialog names its checkout, and leaves with it", async () => {
   await page.getByRole("dialog").waitFor({ state: "detached" });
 });
 
-for (const { noun, place, opener, verb, calls } of [
-  { noun: "refund", place: "checkouts", opener: "Refund", verb: "Refund", calls: /\/refunds\// },
-  { noun: "payout", place: "sellers", opener: "Pay out USD", verb: "Pay out", calls: /\/payouts\/payout-/ },
-]) {
-  test(`a ${noun} whose answer is lost is made once, and one that is too large says what is left`, async () => {
-    await sell(noun);
-    await page.goto(`${base}/#/${place}/${noun}`);
-    await page.route(calls, (route) => route.fetch().then(() => route.abort()), { times: 1 });
-    await press(opener);
-    await page.getByLabel("Amount in USD").fill("3");
-    await press(verb);
-    await see(`This ${noun} may have gone through`);
-    await page.reload();
-    await press(opener);
-    await see(`The last ${noun} may have gone through`);
-    await press(verb);
-    await page.getByRole("dialog").waitFor({ state: "detached" });
-    assert.equal((await api("GET", `/v1/accounts/seller:${noun}:payable?currency=USD`)).balance, 700);
-
-    await press(opener);
-    await page.getByLabel("Amount in USD").fill("8");
-    await press(verb);
-    await page.getByRole("dialog").getByText("only $7.00 is left").waitFor();
-    await press("Close");
-  });
-}
-
 test("a leg shows what is refunded, what waits for the gateway and what is left", async () => {
-  await page.goto(`${base}/#/checkouts/refund`);
+  await sell("partly");
+  await api("PUT", "/v1/checkouts/partly/refunds/r?wait=60", { seller: "partly", amount: 300 });
+  await page.goto(`${base}/#/checkouts/partly`);
   await see("$3.00 refunded");
   await api("PUT", "/v1/sandbox", { weather: "outage" });
-  await api("PUT", "/v1/checkouts/refund/refunds/slow", { seller: "refund", amount: 200 });
-  await see("$2.00 of refunds for refund is waiting for the gateway");
+  await api("PUT", "/v1/checkouts/partly/refunds/slow", { seller: "partly", amount: 200 });
+  await see("$2.00 of refunds for partly is waiting for the gateway");
   await see("$5.00 left");
   await api("PUT", "/v1/sandbox", { weather: "healthy" });
   await see("$5.00 refunded");
@@ -169,6 +146,8 @@ test("pass a 3-D Secure challenge, and come back to the checkout", async () => {
 });
 
 backOfficeTests();
+exactlyOnceTests();
+trueWordsTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");

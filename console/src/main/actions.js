@@ -1,9 +1,10 @@
 // Everything that moves money.
 
-/** @import { Amount, Checkout, Leg, Tally, Transfer } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Run, Tally, Transfer } from "./types.js" */
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
 import { minorUnits, money, plural, words } from "./format.js";
+import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { leftOf } from "./refunded.js";
@@ -11,18 +12,7 @@ import { leftOf } from "./refunded.js";
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
 export const may = (scope) => session.scope === "admin" || session.scope === scope;
 
-/** Shows what was sent last time, if nobody knows what came of it. @param {Once} once */
-function doubtAbout(once) {
-  const doubt = once.doubt();
-  return (
-    doubt &&
-    notice(
-      "warn",
-      `The last ${once.noun} may have gone through`,
-      `Its answer was lost. It keeps its id, ${doubt.id}, so sending it again can't pay twice.`,
-    )
-  );
-}
+const WAIT = "?wait=5";
 
 /**
  * The words for a transfer that is made or under way. One that failed keeps the dialog open.
@@ -40,27 +30,20 @@ async function outcome(noun, { amount, currency, status, reason = "" }, left) {
 
 /** @type {(checkout: Checkout) => void} */
 export function refund({ id, legs, currency }) {
-  const once = new Once("refund", id, (refund) => url`/v1/checkouts/${id}/refunds/${refund}?wait=5`);
-  const typed = once.doubt()?.typed;
+  const once = new Once("refund", url`/v1/checkouts/${id}/refunds`, (saved) => `of ${money(saved.amount, currency)}`);
   const sellers = choice(
     "Seller",
     "seller",
     legs
       .filter((leg) => leg.status === "captured")
       .map((leg) => [leg.seller, `${money(leftOf(leg), currency)} left · ${leg.seller}`]),
-    typed?.seller,
   );
   ask(
     {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion. A refund can't be undone.",
       verb: "Refund",
-      fields: [
-        doubtAbout(once),
-        sellers,
-        input(`Amount in ${currency}`, "amount", typed?.amount),
-        reasonField(typed?.reason),
-      ],
+      fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), reasonField()],
     },
     async (field) => {
       const [seller, amount, reason] = [field("seller"), field("amount"), field("reason")];
@@ -71,32 +54,28 @@ export function refund({ id, legs, currency }) {
       };
       return outcome(
         "Refund",
-        await once.send(
-          { seller, amount, reason },
-          { seller, amount: minorUnits(amount, currency), refund_reason: reason },
-        ),
+        await once.send({ seller, amount: minorUnits(amount, currency), refund_reason: reason }, WAIT),
         left,
       );
     },
   );
 }
 
-/** @param {string} [typed] */
-const reasonField = (typed) => input("Reason (optional)", "reason", typed, false);
+const reasonField = () => input("Reason (optional)", "reason", "", false);
 
 /** @param {Checkout} checkout */
 export function refundAll({ id, currency }) {
-  const once = new Once("refund", `${id}/all`, (refund) => url`/v1/checkouts/${id}/full-refunds/${refund}?wait=5`);
+  const list = url`/v1/checkouts/${id}/full-refunds`;
+  const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`);
   ask(
     {
       title: `Refund all that remains of ${id}`,
       lead: "Each seller's leg gets a refund of what it has left. That can't be undone.",
       verb: "Give back all",
-      fields: [doubtAbout(once), reasonField(once.doubt()?.typed.reason)],
+      fields: [once.element, reasonField()],
     },
     async (field) => {
-      /** @type {Transfer} */
-      const made = await once.send({ reason: field("reason") }, { refund_reason: field("reason") });
+      const made = await once.send({ refund_reason: field("reason") }, WAIT);
       if (made.status === "failed") {
         throw new Error("the gateway declined some of it; the list of refunds shows which");
       }
@@ -113,14 +92,18 @@ export function signal(id, action) {
   };
   ask({ title: `${words(action)} checkout ${id}`, lead: lead[action], verb: `${words(action)} checkout` }, async () => {
     /** @type {Checkout} */
-    const checkout = await call("POST", url`/v1/checkouts/${id}/${action}`);
-    return `The checkout is ${checkout.status}.`;
+    const checkout = await call("POST", url`/v1/checkouts/${id}/${action}` + WAIT);
+    return checkout.finished_at ? `The checkout is ${checkout.status}.` : `The ${action} is under way.`;
   });
 }
 
 /** @type {(seller: string, currency: string, payable: string) => void} */
 export function payOut(seller, currency, payable) {
-  const once = new Once("payout", `${seller}/${currency}`, (id) => url`/v1/sellers/${seller}/payouts/${id}?wait=5`);
+  const once = new Once(
+    "payout",
+    url`/v1/sellers/${seller}/payouts`,
+    (saved) => `of ${money(saved.amount, saved.currency)}`,
+  );
   const left = async () => {
     /** @type {{balance: Amount}} */
     const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
@@ -131,29 +114,23 @@ export function payOut(seller, currency, payable) {
       title: `Pay out to ${seller}`,
       lead: `${payable} is payable. A payout can't be undone.`,
       verb: "Pay out",
-      fields: [doubtAbout(once), input(`Amount in ${currency}`, "amount", once.doubt()?.typed.amount)],
+      fields: [once.element, input(`Amount in ${currency}`, "amount")],
     },
     async (field) => {
-      const amount = field("amount");
-      return outcome("Payout", await once.send({ amount }, { currency, amount: minorUnits(amount, currency) }), left);
+      const amount = minorUnits(field("amount"), currency);
+      return outcome("Payout", await once.send({ currency, amount }, WAIT), left);
     },
   );
 }
 
 /** Asks for the terms, and then shows what they come to. */
 export function startRun() {
-  const once = new Once("run", "", (id) => url`/v1/payout-runs/${id}`);
-  const typed = once.doubt()?.typed;
   ask(
     {
       title: "Start a payout run",
       lead: "Every seller whose payable balance is above the minimum is paid all of it, unless their payouts are held.",
       verb: "See the total",
-      fields: [
-        doubtAbout(once),
-        input("Currency", "currency", typed?.currency ?? "USD"),
-        input("Minimum", "minimum", typed?.minimum ?? "10"),
-      ],
+      fields: [input("Currency", "currency", "USD"), input("Minimum", "minimum", "10")],
     },
     async (field) => {
       const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
@@ -162,13 +139,21 @@ export function startRun() {
       const { due, held } = await get(
         url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}`,
       );
+      const isAllHeld = (await readHolds()).length > 0;
+      /** @type {Once<Run>} */
+      const once = new Once(
+        "run",
+        "/v1/payout-runs",
+        (saved) => `for ${saved.currency} above ${money(saved.minimum, saved.currency)}`,
+      );
       ask(
         {
           title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}`,
           lead: `That is what the balances above ${money(terms.minimum, currency)} come to now. The run pays each as it finds it, and a payout can't be undone.`,
           verb: "Pay all sellers",
           fields: [
-            doubtAbout(once),
+            once.element,
+            isAllHeld && notice("warn", "All payouts are held", "The run waits, and pays once that hold is released."),
             held.count > 0 &&
               notice(
                 "warn",
@@ -178,8 +163,7 @@ export function startRun() {
           ],
         },
         async () => {
-          /** @type {{id: string}} */
-          const { id } = await once.send({ currency, minimum }, terms);
+          const { id } = await once.send(terms);
           location.hash = url`#/payouts/${id}`;
           return `The run ${id} has started.`;
         },

@@ -3,7 +3,7 @@
 /** @import { Child } from "./dom.js" */
 /** @import { IconName } from "./icons.js" */
 /** @import { Place } from "./types.js" */
-import { Problem, session, signOut, url } from "./api.js";
+import { Problem, session, signOut } from "./api.js";
 import { CHANGED } from "./dialog.js";
 import { form, h, patch } from "./dom.js";
 import { sentence, words } from "./format.js";
@@ -18,6 +18,7 @@ import { payoutsPage } from "./pages/payouts.js";
 import { reconciliationPage } from "./pages/reconciliation.js";
 import { runPage } from "./pages/run.js";
 import { sandboxPage } from "./pages/sandbox.js";
+import { placeOf } from "./pages/search.js";
 import { sellerPage, sellersPage } from "./pages/sellers.js";
 import { button, empty, notice } from "./parts.js";
 import { takePulse } from "./pulse.js";
@@ -120,9 +121,9 @@ function navigate() {
 }
 
 /** @param {(name: string) => string} field */
-function find(field) {
-  location.hash = url`#/checkouts/${field("id")}`;
+async function find(field) {
   finder.value = "";
+  location.hash = await placeOf(field("id"));
 }
 
 document.body.replaceChildren(

@@ -1,6 +1,15 @@
-// Sends a request that moves money under one id until its outcome is known, across dialogs, tabs and reloads.
+// Moves money exactly as often as the user means to, whatever becomes of an answer, a tab or a node.
+//
+// Requests about one thing are numbered 1, 2, 3, and the cluster says which number is next. So a request that is still
+// on its way has the id that the next try gets, in any browser. One that has arrived is shown before another is made.
 
-import { Problem, call, session } from "./api.js";
+/** @import { Transfer } from "./types.js" */
+import { Problem, call, get, session } from "./api.js";
+import { h } from "./dom.js";
+import { time } from "./format.js";
+import { notice } from "./parts.js";
+
+const MAX_SHOWN = 3;
 
 /** @param {string} prefix */
 export function newId(prefix) {
@@ -8,51 +17,126 @@ export function newId(prefix) {
   return `${prefix}-${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
-/** @typedef {{id: string, typed: Record<string, string>}} Doubt A request that was sent, and got no definite answer. */
-
-/** One kind of request about one thing, such as the refunds of a checkout. */
+/**
+ * One dialog's request of one kind about one thing, such as a refund of a checkout.
+ *
+ * @template {{id: string, status: string, created_at: string}} [T=Transfer]
+ */
 export class Once {
+  /** What became of earlier requests. It belongs in the dialog. */
+  element = h("div.stack");
+
+  /** @type {HTMLInputElement | undefined} There if the user must say that they mean one more. */
+  #another;
+  #number = 0;
+  #wasSent = false;
+
   /**
    * @param {string} noun
-   * @param {string} subject
-   * @param {(id: string) => string} pathOf
+   * @param {string} list the path that an id is added to
+   * @param {(saved: T) => string} describe its terms, as in "of $5.00"
    */
-  constructor(noun, subject, pathOf) {
+  constructor(noun, list, describe) {
     this.noun = noun;
-    this.item = `tpay-doubt/${session.cluster}/${noun}/${subject}`;
-    this.pathOf = pathOf;
+    this.list = list;
+    this.describe = describe;
+    this.answeredItem = `tpay-answered/${session.history}${list}`;
+    this.ready = this.#catchUp().catch(() => {});
   }
 
-  /** @returns {Doubt | null} */
-  doubt() {
-    return JSON.parse(localStorage.getItem(this.item) ?? "null");
+  /** A restore forgets some numbers that the gateway has seen, so each history has its own. @param {number} number */
+  #pathOf = (number) => `${this.list}/console-${session.history}-${number}`;
+
+  /** @type {(number: number) => Promise<T | undefined>} */
+  #find = (number) =>
+    get(this.#pathOf(number)).catch((failure) =>
+      failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
+    );
+
+  async #lastUsed() {
+    let [used, free] = [0, 1];
+    while (await this.#find(free)) {
+      [used, free] = [free, free * 2];
+    }
+    while (free - used > 1) {
+      const middle = Math.floor((used + free) / 2);
+      [used, free] = (await this.#find(middle)) ? [middle, free] : [used, middle];
+    }
+    return used;
   }
 
-  /** @type {<T>(typed: Record<string, string>, body: object) => Promise<T>} */
-  async send(typed, body) {
-    const earlier = this.doubt();
-    const id = earlier?.id ?? newId(this.noun);
-    localStorage.setItem(this.item, JSON.stringify(earlier ?? { id, typed }));
-    try {
-      /** @type {any} */
-      const answer = await call("PUT", this.pathOf(id), body);
-      localStorage.removeItem(this.item);
-      return answer;
-    } catch (failure) {
-      const status = failure instanceof Problem ? failure.status : 0;
-      const refused = (status >= 400 && status < 500) || status === 503;
-      if (earlier && failure instanceof Problem && failure.code === "id_reused") {
-        localStorage.removeItem(this.item);
-        throw new Error(`the earlier ${this.noun}, ${id}, did go through, so this one wasn't made`);
+  /** Takes the next free number, and shows the requests that are pending or whose answers this browser hasn't shown. */
+  async #catchUp() {
+    const last = await this.#lastUsed();
+    const answered = Number(localStorage.getItem(this.answeredItem));
+    const shown = [];
+    for (let number = last; number > Math.max(0, last - MAX_SHOWN); number--) {
+      const saved = await this.#find(number);
+      if (saved && (number > answered || saved.status === "pending")) {
+        shown.push(saved);
       }
+    }
+    this.#another = shown.some(({ status }) => status !== "failed")
+      ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" }))
+      : undefined;
+    this.element.replaceChildren(
+      ...shown.map((saved) => this.#noticeOf(saved)),
+      ...(this.#another ? [h("label.tick", {}, this.#another, `This is another ${this.noun}, on top of that`)] : []),
+    );
+    [this.#number, this.#wasSent] = [last + 1, false];
+  }
+
+  /** @param {T} saved */
+  #noticeOf(saved) {
+    const fate = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
+    return notice(
+      "warn",
+      `An earlier ${this.noun} ${this.describe(saved)} ${fate}`,
+      `It is ${saved.id}, of ${time(saved.created_at)} UTC.`,
+    );
+  }
+
+  /** @type {(body: object, query?: string) => Promise<T>} */
+  async send(body, query = "") {
+    await this.ready;
+    if (this.#number === 0) {
+      await this.#catchUp();
+    } else if (!this.#wasSent && (await this.#find(this.#number))) {
+      return this.#refuseAfterOther();
+    }
+    if (this.#another?.checked === false) {
+      throw new Error(`nothing was sent; tick the box if you mean another ${this.noun}`);
+    }
+    const wasInDoubt = this.#wasSent;
+    this.#wasSent = true;
+    /** @type {T} */
+    let saved;
+    try {
+      saved = await call("PUT", this.#pathOf(this.#number) + query, body);
+    } catch (failure) {
+      if (failure instanceof Problem && failure.code === "id_reused") {
+        return this.#refuseAfterOther();
+      }
+      const status = failure instanceof Problem ? failure.status : 0;
       // A refusal speaks only for its own request, and not for an earlier one under the same id.
-      if (refused && !earlier) {
-        localStorage.removeItem(this.item);
+      if (!wasInDoubt && ((status >= 400 && status < 500) || status === 503)) {
+        this.#wasSent = false;
         throw failure;
       }
       throw new Error(
-        `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe`,
+        `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe, at any node`,
       );
     }
+    if (this.element.isConnected) {
+      localStorage.setItem(this.answeredItem, String(this.#number));
+    }
+    [this.#number, this.#wasSent] = [this.#number + 1, false];
+    return saved;
+  }
+
+  /** @returns {Promise<never>} */
+  async #refuseAfterOther() {
+    await this.#catchUp();
+    throw new Error(`this ${this.noun} wasn't made, since another came first; see above what became of that`);
   }
 }

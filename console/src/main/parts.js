@@ -11,7 +11,7 @@ import { icon } from "./icons.js";
 const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
   warn: "held degraded unknown open compensating returned catching_up waiting_for_peers loading",
-  bad: "declined failed down no_leader unbalanced halted",
+  bad: "declined failed failed_later down no_leader unbalanced halted",
   busy: "pending requires_action capturing authorized running canceling draining moving",
   plain: "",
 };
@@ -40,7 +40,7 @@ export const name = (id) => h("span.name", {}, id);
 /** @param {string} id */
 export const checkoutLink = (id) => h("a.id", { href: url`#/checkouts/${id}` }, id);
 
-/** @type {(id: string, currency?: string) => Element} */
+/** @type {(id: string, currency: string | undefined) => Element} */
 export const sellerLink = (id, currency) => h("a.id", { href: url`#/sellers/${id}` + search({ currency }) }, id);
 
 /** @type {(label: string, onclick: (event: Event) => unknown, kind?: string, disabled?: boolean) => Element} */

@@ -15,6 +15,7 @@
  * @property {string} key the key's name
  * @property {string} scope
  * @property {string} cluster
+ * @property {string} history
  * @property {string} node
  * @property {boolean} sandbox
  * @property {Record<string, number>} minor_digits
@@ -37,7 +38,7 @@
  */
 
 /** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, capture?: {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, decline_code?: string}} Leg */
-/** @typedef {Transfer & {seller: string, decline_code?: string, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
+/** @typedef {Transfer & {seller: string, decline_code?: string, failed_late?: boolean, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
 
 /**
  * @typedef {object} Checkout
@@ -75,6 +76,7 @@
  * @property {"open" | "succeeded" | "declined"} status
  * @property {number} [open_for_ms]
  * @property {string} [gateway_operation]
+ * @property {boolean} [failed_late]
  * @property {Progress} [progress]
  */
 
@@ -99,7 +101,7 @@
 /** @typedef {{seller: string, currency: string, owed: Amount, pending: Amount}} Debt */
 /** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
 /** @typedef {Paged & {total_entries: number, opening: Balance, closing: Balance, entries: StatementLine[]}} Statement */
-/** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, created_at: string}} Transfer */
+/** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, returned_amount?: number, created_at: string}} Transfer */
 /** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
 /** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
@@ -122,6 +124,7 @@
 /**
  * @typedef {object} Break
  * @property {string} id
+ * @property {number} version
  * @property {string} status
  * @property {string} cause
  * @property {string} type

@@ -5,7 +5,7 @@ import { may } from "../actions.js";
 import { call, url } from "../api.js";
 import { ask, choice, input } from "../dialog.js";
 import { h } from "../dom.js";
-import { money, time, words } from "../format.js";
+import { minorUnits, money, time, words } from "../format.js";
 import { badge, button, checkoutLink, code, empty, facts, quiet, sellerLink, table } from "../parts.js";
 
 /** @type {[string, string][]} */
@@ -30,6 +30,12 @@ function effect(surplus, resolution, seller) {
   return moves.length ? `${who} ${moves.join(" and ")}.` : "No money moves.";
 }
 
+/** For a row whose own amount can't be read. @type {(field: (name: string) => string) => Break["gateway"]} */
+function moneyTyped(field) {
+  const currency = field("currency").toUpperCase();
+  return field("amount") ? { currency, amount: minorUnits(field("amount"), currency) } : undefined;
+}
+
 /** An unknown row has no surplus until someone says which way it went. @type {(open: Break, direction: string) => Break["surplus"]} */
 function surplusOf({ surplus, gateway }, direction) {
   const sign = { in: 1, out: -1 }[direction];
@@ -39,6 +45,7 @@ function surplusOf({ surplus, gateway }, direction) {
 /** @param {Break} open */
 function resolve(open) {
   const { id, seller, cause } = open;
+  const lacksMoney = cause === "unknown_row" && !open.gateway;
   /** @type {[string, string][]} */
   const bearers = [["write_off", "The platform (write it off)"]];
   if (seller) {
@@ -52,16 +59,23 @@ function resolve(open) {
       fields: [
         facts({ "At the gateway": amount(open.gateway), "In the ledger": amount(open.ledger), "The row": open.detail }),
         cause === "unknown_row" && choice("What did it do at the gateway?", "direction", DIRECTIONS),
+        lacksMoney && input("Currency, if money moved", "currency", "", false),
+        lacksMoney && input("Amount, if money moved", "amount", "", false),
         choice("Whose difference is it?", "resolution", bearers),
         input("Reason", "note"),
       ],
-      preview: (field) => effect(surplusOf(open, field("direction")), field("resolution"), seller),
+      preview: (field) =>
+        lacksMoney && field("direction") !== "none"
+          ? "The platform keeps or writes off the amount that you give."
+          : effect(surplusOf(open, field("direction")), field("resolution"), seller),
     },
     async (field) => {
       await call("POST", url`/v1/reconciliation/breaks/${id}/resolve`, {
         resolution: field("resolution"),
         note: field("note"),
+        version: open.version,
         direction: field("direction") || undefined,
+        ...moneyTyped(field),
       });
       return `The break ${id} is resolved.`;
     },
@@ -97,7 +111,7 @@ export const breakTable = (breaks) =>
         "Concerns",
         (each) => [
           each.checkout && h("div", {}, checkoutLink(each.checkout)),
-          each.seller && h("div", {}, sellerLink(each.seller)),
+          each.seller && h("div", {}, sellerLink(each.seller, (each.ledger ?? each.gateway)?.currency)),
           trace(each),
         ],
         "wide",

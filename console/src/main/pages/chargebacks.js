@@ -37,7 +37,7 @@ export async function chargebacksPage({ query }) {
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["What", (each) => [NAMES[each.type] ?? words(each.type), h("div.quiet", {}, code(each.gateway_operation))]],
-        ["Seller", (each) => each.seller && sellerLink(each.seller)],
+        ["Seller", (each) => each.seller && sellerLink(each.seller, each.currency)],
         ["For", concerns, "wide"],
         ["Booked (UTC)", (each) => quiet(time(each.booked_at)), "number"],
       ],

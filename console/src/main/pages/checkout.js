@@ -7,7 +7,7 @@ import { h } from "../dom.js";
 import { codeOf, duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
 import { badge, button, code, facts, heading, name, notice, quiet, section, sellerLink, table } from "../parts.js";
-import { leftOf, waitingOf } from "../refunded.js";
+import { isDropped, leftOf, totalOf, waitingOf, withLateFailures } from "../refunded.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
 import { labels, readRefunds, refundsSection } from "./refunds.js";
@@ -68,7 +68,7 @@ function legStatus(leg, refunds, currency) {
     leg.capture && leg.capture.amount < leg.amount && h("div.quiet", {}, `reduced from ${money(leg.amount, currency)}`),
     refunded > 0 && h("div.quiet", {}, `${money(refunded, currency)} refunded`),
     chargedBack > 0 && h("div.quiet", {}, `${money(chargedBack, currency)} charged back`),
-    left < (leg.capture ?? leg).amount && h("div", {}, `${money(left, currency)} left`),
+    !isDropped(leg) && left < (leg.capture ?? leg).amount && h("div", {}, `${money(left, currency)} left`),
   ];
 }
 
@@ -78,12 +78,17 @@ function legs(checkout, refunds) {
   /** @type {(part: (sold: {amount: number, fee: number, tax: number}) => number) => (leg: Leg) => string} */
   const sold = (part) => (leg) => money(part(leg.capture ?? leg), currency);
   return table(checkout.legs, [
-    ["Seller", (leg) => sellerLink(leg.seller)],
+    ["Seller", (leg) => sellerLink(leg.seller, currency)],
     ["Status", (leg) => h("div", {}, legStatus(leg, refunds, currency), legActions(checkout, leg)), "wide"],
     ["Amount", sold((leg) => leg.amount), "number"],
     ["Fee", sold((leg) => leg.fee), "number"],
     ["Tax", sold((leg) => leg.tax), "number"],
-    ["Seller's share", (leg) => h("strong", {}, sold(({ amount, fee, tax }) => amount - fee - tax)(leg)), "number"],
+    [
+      "Seller's share",
+      (leg) =>
+        isDropped(leg) ? quiet("None") : h("strong", {}, sold(({ amount, fee, tax }) => amount - fee - tax)(leg)),
+      "number",
+    ],
   ]);
 }
 
@@ -140,7 +145,7 @@ export async function checkoutPage({ id, query }) {
   /** @type {Timeline} */
   let checkout;
   try {
-    checkout = await get(url`/v1/checkouts/${id}/timeline`);
+    checkout = withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
   } catch (failure) {
     if (failure instanceof Problem && failure.status === 404) {
       return searchPage(id, query);
@@ -156,7 +161,7 @@ export async function checkoutPage({ id, query }) {
   return [
     h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
     heading(
-      [money(checkout.total, checkout.currency), quiet(codeOf(checkout.currency)), badge(checkout.status)],
+      [money(totalOf(checkout), checkout.currency), quiet(codeOf(checkout.currency)), badge(checkout.status)],
       code(checkout.id),
       actions(checkout),
     ),
@@ -173,6 +178,7 @@ export async function checkoutPage({ id, query }) {
         facts({
           Shopper: h("a", { href: url`#/checkouts?find=${checkout.shopper}` }, checkout.shopper),
           "Payment method": checkout.payment_method && code(checkout.payment_method),
+          Ordered: totalOf(checkout) !== checkout.total && money(checkout.total, checkout.currency),
           Capture: checkout.per_leg ? "Leg by leg" : words(checkout.capture),
           "Reason for compensation": checkout.reason && words(checkout.reason),
           "Decline code": checkout.decline_code && code(checkout.decline_code),

@@ -18,6 +18,7 @@ import {
   table,
   tabs,
 } from "../parts.js";
+import { totalOf } from "../refunded.js";
 import { searchPage } from "./search.js";
 
 /** @type {Record<string, string>} */
@@ -38,7 +39,7 @@ export const CAUSES = {
 const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };
 
 /** @param {Checkout} checkout */
-const total = ({ total, currency }) => sum(total, currency);
+const total = (checkout) => sum(totalOf(checkout), checkout.currency);
 
 /** @param {Checkout} checkout */
 const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));
@@ -89,7 +90,7 @@ const transferSection = ({ transfers, total, silent_shards, next }, query) =>
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["Payment", (each) => name(`${words(each.type)} ${each.id}`)],
-        ["Of", (each) => (each.checkout ? checkoutLink(each.checkout) : sellerLink(each.seller ?? ""))],
+        ["Of", (each) => (each.checkout ? checkoutLink(each.checkout) : sellerLink(each.seller ?? "", each.currency))],
         ["Why", (each) => CAUSES[each.waiting.cause], "wide"],
         ["Waiting for", (each) => duration(each.waiting.for_ms), "number"],
       ],

@@ -72,7 +72,11 @@ export async function pendingOfCheckout({ id, legs }, entries) {
   );
   return (
     all.length > 0 &&
-    section("Sellers' funds", null, table(all, [["Seller", (funds) => sellerLink(funds.seller)], ...FUNDS_COLUMNS]))
+    section(
+      "Sellers' funds",
+      null,
+      table(all, [["Seller", (funds) => sellerLink(funds.seller, funds.currency)], ...FUNDS_COLUMNS]),
+    )
   );
 }
 

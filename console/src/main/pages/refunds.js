@@ -15,9 +15,9 @@ export const labels = (metadata) =>
   metadata && Object.entries(metadata).map(([name, value]) => h("div", {}, quiet(`${name}: `), value));
 
 /** @param {Refund} refund */
-const outcome = ({ status, reason, decline_code }) => [
-  badge(status),
-  reason && h("div.quiet", {}, decline_code ? code(decline_code) : words(reason)),
+const outcome = ({ status, reason, decline_code, failed_late }) => [
+  failed_late ? [badge("failed_later"), h("div.quiet", {}, "The shopper didn't get it")] : [badge(status)],
+  [reason && h("div.quiet", {}, decline_code ? code(decline_code) : words(reason))],
 ];
 
 /** @type {(checkout: Checkout, list: Refunds) => Element | false} */

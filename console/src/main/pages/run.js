@@ -85,7 +85,7 @@ export async function runPage({ id, query }) {
         [
           ["Amount", (each) => sum(each.amount, currency), "number"],
           ["Status", (each) => badge(each.reason)],
-          ["Seller", (each) => sellerLink(each.seller)],
+          ["Seller", (each) => sellerLink(each.seller, currency)],
           ["Why", (each) => REASONS[each.reason], "wide"],
         ],
         h("p", {}, quiet(query.has("after") ? "There are no more." : "No seller is listed as declined or held.")),

@@ -77,7 +77,14 @@ async function payouts({ id, query }) {
       page.payouts,
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
-        ["Status", (each) => badge(each.status)],
+        [
+          "Status",
+          (each) => [
+            badge(each.status),
+            each.returned_amount !== undefined &&
+              h("div.quiet", {}, `${money(each.returned_amount, each.currency)} came back`),
+          ],
+        ],
         ["Payout", (each) => [code(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
         ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
       ],
@@ -95,11 +102,14 @@ const LISTS = [
 /** @param {Place} place */
 export async function sellerPage(place) {
   const { id, query } = place;
+  const hashAtStart = location.hash;
   const [{ balances }, own, onAll] = await Promise.all([readBalances(id), readHolds(id), readHolds()]);
   const crumb = h("a.crumb", { href: "#/sellers" }, "Sellers");
   const held = h("div", {}, holdNotices([...own, ...onAll]));
   const [largest] = balances.toSorted((one, other) => Number(other.payable) - Number(one.payable));
-  const chosen = balances.find((each) => each.currency === query.get("currency")) ?? largest;
+  const asked = query.get("currency")?.toUpperCase();
+  const unused = largest && asked && /^[A-Z]{3}$/.test(asked) && { currency: asked, payable: 0 };
+  const chosen = balances.find((each) => each.currency === asked) ?? (unused || largest);
   if (!chosen) {
     return [
       crumb,
@@ -110,7 +120,7 @@ export async function sellerPage(place) {
   }
   const { currency } = chosen;
   // A payout may make another balance the largest, and the page shouldn't then change currency.
-  if (location.hash.split("?")[0] === url`#/sellers/${id}`) {
+  if (!asked && location.hash === hashAtStart) {
     history.replaceState(null, "", here({ currency }));
   }
   const shown = LISTS.find((list) => list.name === query.get("show"));

@@ -37,6 +37,10 @@ function toolbar(seller, range, fault) {
   const apply = (field) => (location.hash = here({ from: field("from"), to: field("to"), after: "" }));
   /** @param {Event} event */
   const save = (event) => {
+    // A day that doesn't exist reads as an empty field, which would leave that end of the range open.
+    if (!(/** @type {HTMLButtonElement} */ (event.target).form?.reportValidity())) {
+      return false;
+    }
     const field = fieldsAround(event.target);
     const typed = { ...range, from: field("from"), to: field("to") };
     apply(field);

@@ -57,17 +57,20 @@ function doing({ activity, next_in_ms = 0, requests, last_result = "" }) {
 }
 
 /** @type {(operation: Operation, currency: string) => Element} */
-function call({ kind, seller, amount, attempt, reference, status, gateway_operation, progress }, currency) {
+function call(
+  { kind, seller, amount, attempt, reference, status, gateway_operation, progress, failed_late },
+  currency,
+) {
   const unknown = progress?.outcome_unknown && progress.last_result !== "pending";
   /** @type {Record<string, Tone>} */
   const tones = { succeeded: "good", declined: "bad" };
-  const tone = tones[status] ?? (unknown ? "warn" : "busy");
+  const tone = tones[failed_late ? "declined" : status] ?? (unknown ? "warn" : "busy");
   const state = status === "open" ? (unknown ? "outcome_unknown" : "under_way") : status;
   return moment(
     tone,
     [
-      h("span", {}, `${NAMES[kind]} of ${money(amount, currency)}`, seller && [" for ", sellerLink(seller)]),
-      status !== "succeeded" && badge(state, tone),
+      h("span", {}, `${NAMES[kind]} of ${money(amount, currency)}`, seller && [" for ", sellerLink(seller, currency)]),
+      failed_late ? badge("failed_later") : status !== "succeeded" && badge(state, tone),
     ],
     progress && doing(progress),
     attempt > 1 && `Attempt ${attempt}. The ${attempt === 2 ? "earlier one" : "earlier ones"} moved no money.`,
@@ -107,7 +110,7 @@ export function timeline(checkout, entries) {
     later.map((entry) =>
       moment(
         "plain",
-        h("span", {}, words(entry.kind), entry.seller && [" for ", sellerLink(entry.seller)]),
+        h("span", {}, words(entry.kind), entry.seller && [" for ", sellerLink(entry.seller, entry.currency)]),
         `${time(entry.posted_at)} UTC`,
       ),
     ),

@@ -48,7 +48,7 @@ public enum Scope {
         return switch (this) {
             case FINANCE, READ_ONLY, ADMIN -> true;
             case CHECKOUT -> isAboutOneCheckout(path);
-            case SUPPORT -> isAboutOneCheckout(path) || SUPPORT_READS.contains(path);
+            case SUPPORT -> (isAboutOneCheckout(path) && !path.endsWith("/funds")) || SUPPORT_READS.contains(path);
             case METRICS -> path.equals("/metrics");
         };
     }

@@ -35,6 +35,9 @@ public final class ThreeDSecureJson {
                     .writeNumberProperty("timeout_s", allowed.timeoutS())
                     .writeEndObject();
         }
+    }
+
+    static void writeAction(Checkout checkout, JsonGenerator json) {
         Challenge challenge = checkout.challenge();
         if (challenge != null) {
             json.writeObjectPropertyStart("action")

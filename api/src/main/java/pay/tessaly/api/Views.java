@@ -20,14 +20,28 @@ import tools.jackson.core.JsonGenerator;
 public final class Views {
     private Views() {}
 
-    public static void checkout(Checkout checkout, JsonGenerator json) {
+    private static void checkoutWithToken(Checkout checkout, JsonGenerator json) {
         checkoutWithoutToken(checkout, json);
         json.writeStringProperty("payment_method", checkout.order().paymentMethod());
     }
 
-    /** A payment token can be charged again, so a support key isn't shown it. */
+    /** A payment token can be charged again, so a support key isn't shown it. Whoever has a challenge's link can answer it. */
     public static BiConsumer<Checkout, JsonGenerator> checkoutFor(ApiKey key) {
-        return key.scope() == Scope.SUPPORT ? Views::checkoutWithoutToken : Views::checkout;
+        return switch (key.scope()) {
+            case SUPPORT, METRICS -> Views::checkoutWithoutToken;
+            case READ_ONLY, FINANCE -> Views::checkoutWithToken;
+            case CHECKOUT, ADMIN -> Views::checkout;
+        };
+    }
+
+    public static void checkout(Checkout checkout, JsonGenerator json) {
+        checkoutWithToken(checkout, json);
+        ThreeDSecureJson.writeAction(checkout, json);
+    }
+
+    public static void checkoutForWebhook(Checkout checkout, JsonGenerator json) {
+        checkoutWithoutToken(checkout, json);
+        ThreeDSecureJson.writeAction(checkout, json);
     }
 
     public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {

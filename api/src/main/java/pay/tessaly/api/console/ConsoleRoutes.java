@@ -1,6 +1,7 @@
 package pay.tessaly.api.console;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,8 @@ public final class ConsoleRoutes {
                 json -> json.writeStringProperty("key", exchange.keyName())
                         .writeStringProperty("scope", exchange.key().scope().label())
                         .writeStringProperty("cluster", exchange.placement().clusterName())
+                        .writeStringProperty("history", HexFormat.of().toHexDigits((int)
+                                exchange.placement().clusterId()))
                         .writeStringProperty("node", node.self().name())
                         .writeBooleanProperty("sandbox", sandbox)
                         .writePOJOProperty("minor_digits", unusualMinorDigits()));
@@ -70,7 +73,7 @@ public final class ConsoleRoutes {
                                 .addKeyValue("checkout", id)
                                 .log("the key {} re-drove a checkout", exchange.keyName());
                     }
-                    exchange.json(200, new TimelineView(exchange, Inspection.read(answer))::whole);
+                    new TimelineView(exchange, Inspection.read(answer)).answer();
                 });
     }
 }

@@ -111,9 +111,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                 && readings.total(Metric.UNKNOWN_OUTCOME_AGE) <= STRAY_UNKNOWN_FOR_MS) {
             return calls == 0 && readings.total(Metric.OPEN_GATEWAY_CALLS) == 0 ? "idle" : "healthy";
         }
-        if (calls == 0) {
-            return "degraded";
-        }
+        // This also holds while no call ends at all, as between the timeouts of an outage.
         if (failed >= calls * DOWN_FROM) {
             return "down";
         }

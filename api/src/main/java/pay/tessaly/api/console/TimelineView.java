@@ -1,6 +1,9 @@
 package pay.tessaly.api.console;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.gateway.CallProgress;
@@ -34,7 +37,17 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
     }
 
-    void whole(JsonGenerator json) {
+    /** Answers with all of it. */
+    void answer() {
+        Checkout checkout = inspection.checkout();
+        Stream<Step> steps = IntStream.range(0, checkout.order().legCount())
+                .boxed()
+                .flatMap(leg -> Stream.of(
+                        checkout.steps().capture(leg), checkout.steps().reversal(leg)));
+        LateFailures.read(exchange, checkout.key(), steps, failed -> exchange.json(200, json -> whole(failed, json)));
+    }
+
+    private void whole(LateFailures failed, JsonGenerator json) {
         Checkout checkout = inspection.checkout();
         summary(json);
         json.writeStringProperty("phase", Json.name(checkout.phase()))
@@ -52,22 +65,22 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         Order order = checkout.order();
         PerLeg legs = checkout.perLeg();
         json.writeArrayPropertyStart("operations");
-        operation(json, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
+        operation(json, failed, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
         for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
+            operation(json, failed, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
         }
-        operation(json, Kind.VOID, "", order.total() - (legs == null ? 0 : legs.soldAmount()), steps.voiding());
+        operation(json, failed, Kind.VOID, "", order.total() - (legs == null ? 0 : legs.soldAmount()), steps.voiding());
         for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
+            operation(json, failed, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
         }
         json.writeEndArray();
     }
 
-    private void operation(JsonGenerator json, Kind kind, Order.Leg leg, Step step) {
-        operation(json, kind, leg.seller(), leg.split().amount() - step.withheld(), step);
+    private void operation(JsonGenerator json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
+        operation(json, failed, kind, leg.seller(), leg.split().amount() - step.withheld(), step);
     }
 
-    private void operation(JsonGenerator json, Kind kind, String seller, long amount, Step step) {
+    private void operation(JsonGenerator json, LateFailures failed, Kind kind, String seller, long amount, Step step) {
         if (step.isUnused() || step.isWaived()) {
             return;
         }
@@ -84,6 +97,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
             json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : "declined");
             Json.optional(json, "gateway_operation", step.operation());
             NoteViews.declineCode(step, json);
+            failed.mark(step, json);
         }
         inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
         json.writeEndObject();

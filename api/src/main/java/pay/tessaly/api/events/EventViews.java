@@ -36,7 +36,7 @@ public final class EventViews {
 
     /** A webhook's receiver has shown no key, and a payment token can be charged again. */
     public static Event.View forWebhook(Event event) {
-        return view(event, Views::checkoutWithoutToken);
+        return view(event, Views::checkoutForWebhook);
     }
 
     private static Event.View view(Event event, BiConsumer<Checkout, JsonGenerator> showCheckout) {

@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
@@ -81,12 +82,24 @@ public final class SearchRoutes {
                 if (!page.isComplete()) {
                     throw Problem.unavailable("the search index of this checkout's shard is catching up");
                 }
-                exchange.json(200, json -> {
-                    Json.objects(json, "refunds", page.sagas(), each -> Views.refund((Refund) each, json));
-                    page.writePaging(json);
-                });
+                showRefunds(exchange, id, page);
             });
         });
+    }
+
+    private static void showRefunds(Exchange exchange, String checkout, OrderSearch.Page page) {
+        List<Refund> refunds = page.sagas().stream().map(Refund.class::cast).toList();
+        LateFailures.read(
+                exchange,
+                checkout,
+                refunds.stream().map(Refund::step),
+                failed -> exchange.json(200, json -> {
+                    Json.objects(json, "refunds", refunds, each -> {
+                        Views.refund(each, json);
+                        failed.mark(each.step(), json);
+                    });
+                    page.writePaging(json);
+                }));
     }
 
     private static List<Shard> shards(Exchange exchange) {

@@ -124,6 +124,7 @@ schemas:
       open_for_ms: {$ref: Count}
       gateway_operation: {type: string}
       decline_code: {$ref: DeclineCode}
+      failed_late: {type: boolean, description: "There if it succeeded, and the gateway declined it later."}
       progress: {$ref: CallProgress}
   CallProgress:
     type: object
@@ -165,11 +166,12 @@ schemas:
       next: {type: string}
   Session:
     type: object
-    required: [key, scope, cluster, node, sandbox, minor_digits]
+    required: [key, scope, cluster, history, node, sandbox, minor_digits]
     properties:
       key: {type: string, description: "The key's name."}
       scope: {$ref: Scope}
       cluster: {type: string}
+      history: {type: string, description: The same at every node. A restore changes it.}
       node: {$ref: Id}
       sandbox: {type: boolean}
       minor_digits: {type: object, additionalProperties: {type: integer}, description: For currencies without two.}

@@ -90,7 +90,7 @@ schemas:
         description: How long the shopper has, by default 600. The order's own `timeout_s` starts again when they pass.
   ShopperAction:
     type: object
-    description: What the shopper must do, while the status is `requires_action`.
+    description: What the shopper must do, while the status is `requires_action`. Only events, and answers to a `checkout` or admin key, have it.
     required: [type, url, expires_at]
     properties:
       type: {type: string, examples: [redirect]}
@@ -172,6 +172,7 @@ schemas:
       version: {$ref: Version}
       reason: {type: string, enum: [checkout_not_completed, exceeds_captured, declined]}
       decline_code: {$ref: DeclineCode}
+      failed_late: {type: boolean, description: "Only in a checkout's list of refunds: it succeeded, and the gateway declined it later."}
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
       key: {type: string, description: The name of the key that made it.}

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -90,10 +91,12 @@ public final class GatewayScheduler {
     private void measure(Readings readings) {
         long wallMs = loop.wallMs();
         readings.add(Metric.OPEN_GATEWAY_CALLS, open);
-        readings.add(Metric.UNKNOWN_OUTCOMES, unknown.size());
+        List<InFlightCall> inDoubt =
+                unknown.stream().filter(each -> !each.isPending()).toList();
+        readings.add(Metric.UNKNOWN_OUTCOMES, inDoubt.size());
         readings.add(
                 Metric.UNKNOWN_OUTCOME_AGE,
-                unknown.stream()
+                inDoubt.stream()
                         .mapToLong(each -> wallMs - each.call().sinceMs())
                         .reduce(0, Math::max));
         long[] oldestMs = new long[OperationRef.Kind.ALL.size()];

@@ -54,7 +54,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator) {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
-        inspector = new Inspector(orchestrator, dispatcher);
+        inspector = new Inspector(orchestrator, dispatcher, context.archive());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
         completions = new EarlyCompletions(context.reactor(), orchestrator, this::completedEarly);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.query.Inspection;
@@ -18,6 +19,7 @@ import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -30,15 +32,19 @@ public final class Inspector {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
-    private final ArrayDeque<Checkout> finished = new ArrayDeque<>();
+    private final Archive archive;
 
-    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher) {
+    /** Only their ids, since refunds and chargebacks go on changing them. */
+    private final ArrayDeque<String> finished = new ArrayDeque<>();
+
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, Archive archive) {
+        this.archive = archive;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
     }
 
     void finished(Checkout checkout) {
-        finished.addFirst(checkout);
+        finished.addFirst(checkout.key());
         if (finished.size() > MAX_RECENT) {
             finished.removeLast();
         }
@@ -53,8 +59,17 @@ public final class Inspector {
                         asked,
                         orchestrator.openRefunds().stream().map(each -> OpenTransfer.of(each, dispatcher)),
                         wallMs);
-            case InspectionQuery.Recent(int limit) ->
-                list(finished.size(), finished.stream().map(this::inspect), limit);
+            case InspectionQuery.Recent(int limit) -> {
+                List<String> own =
+                        finished.stream().filter(orchestrator.ownership()::owns).toList();
+                yield list(own.size(), own.stream().map(this::current).map(this::inspect), limit);
+            }
+            case InspectionQuery.FailedLate(String _, List<String> operations) ->
+                Reply.of(out -> out.list(
+                        operations.stream()
+                                .filter(each -> archive.find(LateFact.key(each)) != null)
+                                .toList(),
+                        (each, to) -> to.text(each)));
         };
     }
 
@@ -75,7 +90,7 @@ public final class Inspector {
             if (call.ref().kind() != OperationRef.Kind.REFUND) {
                 long callMs = call.ref().attempt() == 1
                         ? call.sinceMs()
-                        : open(call.ref().owner()).waitingSinceMs();
+                        : current(call.ref().owner()).waitingSinceMs();
                 if (callMs <= latestMs) {
                     sinceMs.merge(call.ref().owner(), callMs, Math::min);
                 }
@@ -95,7 +110,7 @@ public final class Inspector {
                 Math.min(limit, longest.size()));
     }
 
-    private Checkout open(String id) {
+    private Checkout current(String id) {
         return (Checkout) requireNonNull(orchestrator.find(id));
     }
 
@@ -109,7 +124,7 @@ public final class Inspector {
     }
 
     private Inspection inspectStuck(WaitRank rank) {
-        Inspection found = inspect(open(rank.key()));
+        Inspection found = inspect(current(rank.key()));
         return orchestrator.level().atLeast(FeatureLevel.V0_3)
                 ? new Inspection(found.checkout(), found.calls(), rank.sinceMs())
                 : found;

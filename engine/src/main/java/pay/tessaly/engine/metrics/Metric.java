@@ -12,7 +12,8 @@ public enum Metric {
     GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result"),
     GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out."),
     OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome."),
-    UNKNOWN_OUTCOMES(Type.GAUGE, "Open gateway operations that have had a timeout or an error."),
+    UNKNOWN_OUTCOMES(
+            Type.GAUGE, "Open gateway operations that have had a timeout or an error, and aren't known to be pending."),
     UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on."),
     OUTBOX_ENTRIES(Type.GAUGE, "Entries that the ledger has yet to acknowledge."),
     OUTBOX_LAG(Type.AGE, "The longest that a captured checkout has been waiting for the ledger."),

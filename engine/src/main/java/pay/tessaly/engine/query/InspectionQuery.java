@@ -1,5 +1,6 @@
 package pay.tessaly.engine.query;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -22,6 +23,14 @@ public sealed interface InspectionQuery extends Encodable {
 
     record Recent(int limit) implements InspectionQuery {}
 
+    /** Gives those of a checkout's operations, by the gateway's ids, that failed after succeeding. Since V0_4. */
+    record FailedLate(String id, List<String> operations) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return operations.size();
+        }
+    }
+
     int limit();
 
     @Override
@@ -31,6 +40,8 @@ public sealed interface InspectionQuery extends Encodable {
             case Stuck(long forMs, int limit, WaitRank after) -> writePage(1, 4, forMs, limit, after, out);
             case StuckTransfers(long forMs, int limit, WaitRank after) -> writePage(3, 5, forMs, limit, after, out);
             case Recent(int limit) -> out.number(2).number(limit);
+            case FailedLate(String id, List<String> operations) ->
+                out.number(6).text(id).list(operations, (each, to) -> to.text(each));
         }
     }
 
@@ -52,6 +63,7 @@ public sealed interface InspectionQuery extends Encodable {
             case 3 -> new StuckTransfers(in.number(), in.count(), WaitRank.START);
             case 4 -> new Stuck(in.number(), in.count(), WaitRank.read(in));
             case 5 -> new StuckTransfers(in.number(), in.count(), WaitRank.read(in));
+            case 6 -> new FailedLate(in.text(), in.list(Decoder::text));
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

@@ -1,0 +1,187 @@
+// Lost answers, second tabs and other nodes: money moves as often as the user meant.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { api, base, inAnotherTab, otherNode, page, press, see, sell, simulate, until, visit } from "./browser.js";
+
+/** @param {string} seller */
+const payable = async (seller) => (await api("GET", `/v1/accounts/seller:${seller}:payable?currency=USD`)).balance;
+
+/** @param {string} checkout */
+const refundsOf = async (checkout) => (await api("GET", `/v1/checkouts/${checkout}/refunds`)).refunds.length;
+
+/** The next write reaches the node, and its answer doesn't come back. @param {RegExp} calls */
+const loseAnswer = (calls) => page.route(calls, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+
+/** @type {(opener: string, verb: string, amount: string, tab?: typeof page) => Promise<void>} */
+async function send(opener, verb, amount, tab = page) {
+  await press(opener, tab);
+  await tab.getByLabel("Amount in USD").fill(amount);
+  await press(verb, tab);
+}
+
+const closed = () => page.getByRole("dialog").waitFor({ state: "detached" });
+
+export function exactlyOnceTests() {
+  for (const { noun, place, opener, verb } of [
+    { noun: "refund", place: "checkouts", opener: "Refund", verb: "Refund" },
+    { noun: "payout", place: "sellers", opener: "Pay out USD", verb: "Pay out" },
+  ]) {
+    const writes = new RegExp(`/${noun}s/console-.*wait`);
+
+    test(`a ${noun} whose answer is lost is made once, and one that is too large says what is left`, async () => {
+      await sell(noun);
+      await visit(`${place}/${noun}`);
+      await loseAnswer(writes);
+      await send(opener, verb, "3");
+      await see(`This ${noun} may have gone through`);
+      await press(verb);
+      await closed();
+      assert.equal(await payable(noun), 700);
+
+      await send(opener, verb, "8");
+      await page.getByRole("dialog").getByText("only $7.00 is left").waitFor();
+      await press("Close");
+    });
+
+    test(`after a reload, a lost ${noun} is shown, and another is made only if the user says so`, async () => {
+      const id = `${noun}-again`;
+      await sell(id);
+      await visit(`${place}/${id}`);
+      await loseAnswer(writes);
+      await send(opener, verb, "3");
+      await see(`This ${noun} may have gone through`);
+      await page.reload();
+      await send(opener, verb, "3");
+      await see(`An earlier ${noun} of $3.00 was made`);
+      await see("Nothing was sent");
+      assert.equal(await payable(id), 700);
+
+      await page.getByLabel(`This is another ${noun}`).check();
+      await press(verb);
+      await closed();
+      assert.equal(await payable(id), 400);
+    });
+
+    test(`a ${noun} that is held up at one node and sent again at another is made once`, async () => {
+      const id = `${noun}-elsewhere`;
+      await sell(id);
+      await visit(`${place}/${id}`);
+      /** @type {Promise<import("playwright-core").Route>} */
+      const heldUp = new Promise((hold) => page.route(writes, hold, { times: 1 }));
+      await send(opener, verb, "3");
+      const first = await heldUp;
+      await inAnotherTab(otherNode(), `${place}/${id}`, async (tab) => {
+        await send(opener, verb, "3", tab);
+        await tab.getByRole("dialog").waitFor({ state: "detached" });
+      });
+      await first.continue();
+      await closed();
+      assert.equal(await payable(id), 700);
+    });
+
+    test(`a ${noun} whose answer is lost in one tab is shown in another, at any node`, async () => {
+      const id = `${noun}-tabs`;
+      await sell(id);
+      await visit(`${place}/${id}`);
+      await loseAnswer(writes);
+      await send(opener, verb, "3");
+      await see(`This ${noun} may have gone through`);
+      for (const node of [base, otherNode()]) {
+        await inAnotherTab(node, `${place}/${id}`, async (tab) => {
+          await send(opener, verb, "3", tab);
+          await tab.getByText("Nothing was sent").waitFor();
+        });
+      }
+      await press(verb);
+      await closed();
+      assert.equal(await payable(id), 700);
+    });
+  }
+
+  test("a dialog that is closed and opened again in an outage makes no second refund", async () => {
+    await sell("reopened");
+    await visit("checkouts/reopened");
+    await api("PUT", "/v1/sandbox", { weather: "outage" });
+    /** @type {Promise<import("playwright-core").Route>} */
+    const heldUp = new Promise((hold) => page.route(/refunds\/console-.*wait/, hold, { times: 1 }));
+    await send("Refund", "Refund", "2");
+    const first = await heldUp;
+    const answer = first.fetch();
+    await until("/v1/checkouts/reopened", ({ refunded }) => refunded === 200);
+    await press("Close");
+    await press("Refund");
+    await first.fulfill({ response: await answer });
+    await see("Refund of $2.00: saved, and waiting for the gateway");
+    await page.getByLabel("Amount in USD").fill("2");
+    await press("Refund");
+    await see("An earlier refund of $2.00 is saved, and waits for the gateway");
+    await see("Nothing was sent");
+    await press("Close");
+    await api("PUT", "/v1/sandbox", { weather: "healthy" });
+    assert.equal(await refundsOf("reopened"), 1);
+  });
+
+  test("a lost refund that failed is said to have failed, and the corrected one is made", async () => {
+    await sell("too-much");
+    await visit("checkouts/too-much");
+    await loseAnswer(/refunds\/console-.*wait/);
+    await send("Refund", "Refund", "50");
+    await see("This refund may have gone through");
+    await page.getByLabel("Amount in USD").fill("5");
+    await press("Refund");
+    await see("An earlier refund of $50.00 failed");
+    await press("Refund");
+    await closed();
+    assert.equal(await payable("too-much"), 500);
+  });
+
+  test("a run whose answer is lost is shown, and the next one pays", async () => {
+    const start = async () => {
+      await visit("payouts");
+      await press("Start a run");
+      await page.getByLabel("Currency").fill("NOK");
+      await page.getByLabel("Minimum").fill("0");
+      await press("See the total");
+      await press("Pay all sellers");
+    };
+    /** @param {string} seller */
+    const paid = (seller) => until(`/v1/sellers/${seller}/payouts`, ({ payouts }) => payouts[0]?.status === "paid");
+    await sell("north-1", { currency: "NOK" });
+    await page.route(/payout-runs\/console-/, async (route) =>
+      route.request().method() === "PUT" ? route.fetch().then(() => route.abort()) : route.continue(),
+    );
+    await start();
+    await see("This run may have gone through");
+    await page.unrouteAll();
+    await paid("north-1");
+    await sell("north-2", { currency: "NOK" });
+    await page.reload();
+    await start();
+    await see(/An earlier run for NOK above NOK\s0\.00 was made/);
+    await page.getByLabel("This is another run").check();
+    await press("Pay all sellers");
+    await paid("north-2");
+  });
+
+  test("a break that changes while its dialog is open isn't resolved", async () => {
+    await sell("disputed");
+    await api("PUT", "/v1/checkouts/disputed/refunds/r?wait=60", { seller: "disputed", amount: 600 });
+    const { operations } = await api("GET", "/v1/checkouts/disputed/timeline");
+    const charged = await simulate("chargebacks", { operation: operations[1].gateway_operation });
+    await visit("reconciliation");
+    await page
+      .getByRole("row", { name: /Over refunded.*disputed/ })
+      .getByRole("button")
+      .click();
+    await page.getByLabel("Whose difference is it?").selectOption("seller");
+    await see("The seller disputed is charged $6.00.");
+    await simulate("chargeback-reversals", { operation: charged.operations[0].id, amount: 200 });
+    await until("/v1/checkouts/disputed", (checkout) => checkout.charged_back === 800);
+    await page.getByLabel("Reason").fill("theirs");
+    await press("Resolve");
+    await see("The break has changed");
+    await press("Close");
+    assert.equal(await payable("disputed"), 0);
+  });
+}

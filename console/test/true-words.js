@@ -1,0 +1,120 @@
+// Pages show what was really charged and paid, and lead where they say.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { api, base, open, page, press, see, sell, simulate, until, visit } from "./browser.js";
+
+/** @param {string} term */
+async function find(term) {
+  await page.getByLabel("Checkout id").fill(term);
+  await page.keyboard.press("Enter");
+}
+
+export function trueWordsTests() {
+  test("an order shows what was captured, and a canceled leg has no share", async () => {
+    await visit("checkouts/apart");
+    await page.getByRole("heading", { name: /^\$4\.00/ }).waitFor();
+    await page.getByRole("row", { name: /dropper.*None$/ }).waitFor();
+  });
+
+  test("a payout shows how much of it came back", async () => {
+    await sell("bounced");
+    await api("PUT", "/v1/sellers/bounced/payouts/p?wait=60", { currency: "USD", amount: 1000 });
+    const { entries } = await api("GET", "/v1/sellers/bounced/statement?currency=USD");
+    await simulate("payout-returns", { operation: entries.at(-1).gateway_operation, amount: 250 });
+    await visit("sellers/bounced?show=payouts");
+    await see("$2.50 came back");
+  });
+
+  test("a capture and a refund that failed later say so", async () => {
+    await sell("undone", { legs: ["kept", "lost"].map((seller) => ({ seller, amount: 1000 })) });
+    await api("PUT", "/v1/checkouts/undone/refunds/r?wait=60", { seller: "kept", amount: 300 });
+    const { entries } = await until("/v1/checkouts/undone/entries", (all) =>
+      JSON.stringify(all).includes("refund_paid"),
+    );
+    for (const { kind, seller, gateway_operation } of entries) {
+      if (kind === "refund_paid" || (kind === "sale" && seller === "lost")) {
+        await simulate("failures", { operation: gateway_operation });
+      }
+    }
+    await visit("checkouts/undone");
+    await page.getByRole("row", { name: /lost Failed later.*None$/ }).waitFor();
+    await see("The shopper didn't get it");
+    await page.getByRole("heading", { name: /^\$10\.00/ }).waitFor();
+    const { checkouts } = await api("GET", "/v1/recent-checkouts");
+    const now = await api("GET", "/v1/checkouts/undone");
+    assert.equal(checkouts.find((/** @type {{id: string}} */ each) => each.id === "undone").version, now.version);
+  });
+
+  test("a capture says that it is done", async () => {
+    await sell("by-hand", { capture: "manual" }, 0);
+    await visit("checkouts/by-hand");
+    await press("Capture");
+    await press("Capture checkout");
+    await see(/The checkout is completed|The capture is under way/);
+  });
+
+  test("a statement isn't downloaded up to a day that doesn't exist", async () => {
+    await visit("sellers/bounced");
+    const day = page.getByLabel("To", { exact: true });
+    await day.pressSequentially("11312026");
+    let downloads = 0;
+    const count = () => downloads++;
+    page.on("request", (request) => request.url().includes("format=csv") && count());
+    await press("Download CSV");
+    await open("Ledger");
+    await see("The trial balance now");
+    assert.equal(downloads, 0);
+  });
+
+  test("a link to a seller opens the currency of the payment, and a slow refresh doesn't change it", async () => {
+    await sell("yen", { currency: "JPY", legs: [{ seller: "both", amount: 90_000 }] });
+    await sell("dollars", { legs: [{ seller: "both", amount: 100 }] });
+    await visit("checkouts/dollars");
+    await page.getByRole("link", { name: "both" }).first().click();
+    await page.getByRole("button", { name: "Pay out USD" }).waitFor();
+
+    /** @type {Promise<import("playwright-core").Route>} */
+    const heldUp = new Promise((hold) => page.route("**/both/balances", hold, { times: 1 }));
+    const slow = await heldUp;
+    await page.getByRole("link", { name: "JPY statement" }).click();
+    await page.getByRole("button", { name: "Pay out JPY" }).waitFor();
+    await Promise.all([page.waitForRequest(/statement\?currency=USD/), slow.continue()]);
+    assert.match(page.url(), /currency=JPY/);
+  });
+
+  test("a shopper who has the id of another's checkout is found, and so is that checkout", async () => {
+    await sell("1001");
+    await sell("of-1001", { shopper: "1001" });
+    await until("/v1/search/checkouts?shopper=1001", ({ checkouts }) => checkouts.length > 0);
+    await find("1001");
+    await page.getByRole("link", { name: "of-1001" }).waitFor();
+    await see("There is also the checkout");
+  });
+
+  test("a run's total says that all payouts are held", async () => {
+    await visit("payouts");
+    await api("PUT", "/v1/payout-holds/preview", { reason: "an audit" });
+    await press("Start a run");
+    await press("See the total");
+    await see("The run waits, and pays once that hold is released");
+    await press("Close");
+    await api("DELETE", "/v1/payout-holds/preview");
+  });
+
+  test("keys that only look get no challenge's link, and a support key no seller's funds", async () => {
+    await sell("asked", { payment_method: "tok_3ds", three_d_secure: { return_url: base } });
+    /** @type {(scope: string, path: string) => Promise<Response>} */
+    const getAs = async (scope, path) => {
+      const { key } = await api("POST", "/v1/keys", { name: `${scope}-${path.length}`, scope });
+      return fetch(base + path, { headers: { authorization: `Bearer ${key}` } });
+    };
+    for (const scope of ["read-only", "support", "checkout"]) {
+      const text = await (await getAs(scope, "/v1/checkouts/asked/timeline")).text();
+      assert.match(text, /requires_action/);
+      assert.equal(text.includes("/challenges/"), scope === "checkout");
+    }
+    assert.equal((await getAs("support", "/v1/checkouts/parcel/legs/courier/funds")).status, 403);
+    await api("POST", "/v1/checkouts/asked/cancel?wait=60");
+  });
+}
