@@ -46,4 +46,5 @@ plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provabl
 plant forget-never-sent early-resend gateway/CallSafety '!note.neverSent()' true
 plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !failedByOperator' false
+plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''
 plant fail-while-unanswered stuck-calls gateway/CallSafety 'if (mayHaveRun() && (' 'if (false && ('

@@ -39,7 +39,7 @@ final class SettleRoute {
                     "this needs every node to run release " + FeatureLevel.V0_3.release() + " or later");
         }
         OperationRef ref = asked.ref();
-        if (ref.attempt() == 0) {
+        if (!body.has("attempt")) {
             LOG.atInfo()
                     .addKeyValue("reference", reference)
                     .log("the key {} says that a call {}", exchange.keyName(), body.text("outcome"));
@@ -68,6 +68,14 @@ final class SettleRoute {
             throw body.invalid("gateway_operation", "must name the operation of a call that succeeded");
         }
         int attempt = (int) body.whole("attempt", 1, Integer.MAX_VALUE, 0);
+        if (References.isRetriedWhenDeclined(named)) {
+            if (named.attempt() == 0 || (attempt != 0 && attempt != named.attempt())) {
+                throw body.invalid("attempt", "must be the one that ends the reference, which counts from 1");
+            }
+            attempt = named.attempt();
+        } else if (named.attempt() != 1) {
+            throw body.invalid("reference", "is not one that this cluster gave the gateway");
+        }
         return new ManualSettlement(new OperationRef(named.kind(), named.owner(), named.part(), attempt), operation);
     }
 
@@ -100,6 +108,7 @@ final class SettleRoute {
             case GATEWAY_SILENT -> Problem.unavailable("the gateway doesn't answer a read of that operation");
             case PENDING_AT_GATEWAY ->
                 conflict("pending_at_gateway", "the gateway has the operation, and only it can decide it");
+            case UNSAVED -> new Problem(504, "outcome_unknown", "the shard's leader changed; send it again");
             case HELD -> conflict("recovering", "the cluster was restored, and `tpay recover` settles this call");
         };
     }

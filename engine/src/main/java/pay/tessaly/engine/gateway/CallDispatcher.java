@@ -181,14 +181,16 @@ public final class CallDispatcher {
     }
 
     /**
-     * Gives up a call whose amount is out of date, if it has never been sent. It ends here before its key is declared dead,
-     * and that entry is applied, if ever, before a later leader takes the call on.
+     * Gives up a call whose amount is out of date, at once if it has never been sent. It then ends here before its key is declared
+     * dead, and that entry is applied, if ever, before a later leader takes the call on.
      */
     public void withdraw(OperationRef ref) {
         InFlightCall inFlightCall = find(ref);
         if (inFlightCall != null && inFlightCall.isUntouched()) {
             inFlightCall.end(false);
             leader.propose(Command.settle(new Outcome(ref, Outcome.Result.KEY_DEAD, "")));
+        } else {
+            hurry(ref);
         }
     }
 

@@ -161,7 +161,7 @@ final class CallSafety {
         earlierLeaderMayHaveSent &= !note.neverSent();
         if (note.ending() != null) {
             long resumedMs = provableAtMs;
-            madeNothing = note.neverSent() && note.ending() == Outcome.Result.DECLINED && !barred;
+            madeNothing |= note.neverSent() && note.ending() == Outcome.Result.DECLINED && !barred;
             stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
             provableAtMs = Math.min(provableAtMs, resumedMs);
         }
@@ -192,6 +192,28 @@ final class CallSafety {
         } else {
             onStoredError(nowMs);
         }
+    }
+
+    /** Just after a rejection: the wait that it has started, if no copy can have run. A later leader couldn't know that. */
+    OptionalLong rejectionLeftMs(long nowMs) {
+        return madeNothing ? OptionalLong.of(Math.max(0, provableAtMs - nowMs)) : OptionalLong.empty();
+    }
+
+    /** An earlier leader has given the call up, with every copy rejected. So no wait matters, and the time of day may decide it. */
+    void resumeRejection(long leftMs, long nowMs) {
+        madeNothing = true;
+        stopSending(Outcome.Result.DECLINED, nowMs + Math.max(0, leftMs));
+    }
+
+    /**
+     * The call is no longer wanted, so its key is given up. Returns whether that needs no proof. Where none is possible, only sending
+     * the call again can end it.
+     */
+    boolean withdraw() {
+        if (ending == null && mayHaveRun() && profile.promisesBounds()) {
+            stopSending(Outcome.Result.KEY_DEAD, Math.max(outwaitedMs(), lastSentMs + profile.searchMarginMs(kind)));
+        }
+        return ending == null && !mayHaveRun();
     }
 
     /** Whether a canary must be searched for before the next look-up. */

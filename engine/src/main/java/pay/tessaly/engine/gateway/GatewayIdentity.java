@@ -42,7 +42,7 @@ final class GatewayIdentity {
     private int answers;
 
     /**
-     * @param configure sets one of the cluster's settings
+     * @param configure sets one of the cluster's settings, unless another node has
      * @param changed runs when {@link #fault} or {@link #wasTried} may have
      */
     GatewayIdentity(
@@ -81,7 +81,7 @@ final class GatewayIdentity {
     }
 
     boolean wasTried() {
-        return answers > 0 || failures >= FAILURES_FOR_OUTAGE || probes >= SILENT_PROBES_FOR_OUTAGE;
+        return proved || !fault.isEmpty() || failures >= FAILURES_FOR_OUTAGE || probes >= SILENT_PROBES_FOR_OUTAGE;
     }
 
     /**
@@ -142,10 +142,15 @@ final class GatewayIdentity {
                     .formatted(expected, address));
             return;
         }
+        if (answeredAt == null) {
+            // Another node may be claiming its own address, so nothing is sent until the cluster has chosen.
+            configure.accept(addressSetting(place), address);
+            fault = "";
+            changed.run();
+            return;
+        }
         if (!first.isEmpty()) {
             configure.accept(markSetting(place), first);
-        } else if (answeredAt == null) {
-            configure.accept(addressSetting(place), address);
         }
         conclude("");
     }

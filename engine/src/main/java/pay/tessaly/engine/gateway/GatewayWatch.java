@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Placement;
@@ -46,12 +47,7 @@ public final class GatewayWatch {
         this.self = self;
         identities = IntStream.range(0, endpoints.size())
                 .mapToObj(place -> new GatewayIdentity(
-                        clusterSettings,
-                        place,
-                        endpoints.get(place),
-                        key,
-                        (name, value) -> configure(reactor, name, value),
-                        this::report))
+                        clusterSettings, place, endpoints.get(place), key, this::setOnce, this::report))
                 .toList();
     }
 
@@ -116,6 +112,18 @@ public final class GatewayWatch {
             health.fail(CHECK, faults.getFirst());
         } else if (identities.stream().allMatch(GatewayIdentity::wasTried)) {
             health.pass(CHECK);
+        }
+    }
+
+    /** Of two nodes that set it at once, the first holds. */
+    private void setOnce(String name, String value) {
+        Placement placement = reactor.view().placement();
+        if (!placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
+            configure(reactor, name, value);
+        } else if (!placement.settings().containsKey(name)) {
+            var command = new DirectoryCommand.Revise(
+                    reactor.loop().random().nextLong(), name, placement.settingsUnder(name), Map.of(name, value));
+            reactor.router().write(Shard.DIRECTORY_ID, command, _ -> {});
         }
     }
 

@@ -12,6 +12,7 @@ import pay.tessaly.engine.metrics.Meters.CallResult;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.SpoiledKeys;
 
 /**
  * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
@@ -170,6 +171,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             requeueAfter(FIRST_PAUSE_MS);
             return false;
         }
+        if (isOutdated(call.ref()) && safety().withdraw()) {
+            activity = Activity.SAVING;
+            dispatcher.report(this, new Outcome(call.ref(), Outcome.Result.KEY_DEAD, ""));
+            return false;
+        }
         Gateway gateway = dispatcher.scheduler().gateway();
         askedMs = dispatcher.loop().nowMs();
         requests++;
@@ -196,6 +202,14 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             }
         }
         return true;
+    }
+
+    /** Whether it would give back money that the gateway has taken back since, and isn't known to have made an operation. */
+    private boolean isOutdated(OperationRef ref) {
+        return (kind == OperationRef.Kind.REFUND || kind == OperationRef.Kind.REVERSAL)
+                && pending == null
+                && decline == null
+                && dispatcher.longProofs().isOutdated(ref);
     }
 
     /** It shows as queued meanwhile, since this is no pause that a re-drive could end. */
@@ -335,7 +349,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         safety().onSent(gatewayResult, nowMs);
         if (spoiled) {
-            safety().longProofLeftMs(nowMs).ifPresent(leftMs -> longProofs.save(ref(), leftMs));
+            safety().longProofLeftMs(nowMs)
+                    .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.STORED_ERROR, leftMs));
+        } else if (gatewayResult == GatewayResult.Nothing.REJECTED) {
+            safety().rejectionLeftMs(nowMs)
+                    .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.REJECTED, leftMs));
         }
     }
 
@@ -368,6 +386,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         if (pending == null) {
             safety().failByOperator();
+            if (dispatcher.longProofs().lacksWord(ref())) {
+                dispatcher.longProofs().save(ref(), SpoiledKeys.Cause.OPERATOR, 0);
+            }
         }
         return pending == null;
     }

@@ -12,7 +12,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SpoiledKeys;
 
-/** What a shard's books add to the proof that a refund's or payout's key is dead: whether it must be long, and how far it has got. */
+/** What a shard's books add to the proof that a call made nothing: whether it is wanted, whether it must be long, and how far it has got. */
 record LongProofs(
         SpoiledKeys spoiled,
         Function<String, @Nullable Saga> sagas,
@@ -28,11 +28,25 @@ record LongProofs(
                 && checkout.reversesWhole(ref.part());
     }
 
+    /** See {@link Saga#isOutdated}. */
+    boolean isOutdated(OperationRef ref) {
+        Saga saga =
+                sagas.apply(ref.kind() == OperationRef.Kind.REFUND ? Saga.key(ref.owner(), ref.part()) : ref.owner());
+        return saga != null && saga.isOutdated(ref);
+    }
+
     /** This leader has stopped sending the call. */
-    void save(OperationRef ref, long leftMs) {
-        if (level.get().atLeast(FeatureLevel.V0_3)) {
-            leader.propose(SpoiledKeys.note(ref, leftMs));
+    void save(OperationRef ref, SpoiledKeys.Cause cause, long leftMs) {
+        if (level.get().atLeast(cause.since())) {
+            leader.propose(SpoiledKeys.note(ref, cause, leftMs));
         }
+    }
+
+    /** Whether an operator's word on the call has yet to be committed, in a shard that can keep one. */
+    boolean lacksWord(OperationRef ref) {
+        SpoiledKeys.Wait saved = spoiled.find(ref, loop.wallMs());
+        return level.get().atLeast(SpoiledKeys.Cause.OPERATOR.since())
+                && (saved == null || saved.cause() != SpoiledKeys.Cause.OPERATOR);
     }
 
     /** Goes on with an earlier leader's proof, if it saved one. */
@@ -40,7 +54,12 @@ record LongProofs(
         SpoiledKeys.Wait saved = spoiled.find(ref, loop.wallMs());
         if (saved != null) {
             long passedMs = Math.max(0, loop.wallMs() - saved.notedMs() - CLOCKS_APART_MS);
-            safety.resumeProof(saved.leftMs() - passedMs, loop.nowMs());
+            long leftMs = saved.leftMs() - passedMs;
+            switch (saved.cause()) {
+                case STORED_ERROR -> safety.resumeProof(leftMs, loop.nowMs());
+                case REJECTED -> safety.resumeRejection(leftMs, loop.nowMs());
+                case OPERATOR -> safety.failByOperator();
+            }
         }
     }
 }

@@ -16,13 +16,15 @@ import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Step;
 
 /**
- * An operator's word on a stuck call, which its shard's leader acts on. It is repeated until the call is settled, so
- * the leader need save nothing but the outcome.
+ * An operator's word on a stuck call, which its shard's leader acts on. It is repeated until the call is settled. The
+ * word that a call failed is committed before it is answered, so that no later leader sends the call again.
  *
  * @param ref its attempt is 0 for whichever is the latest
  * @param operation the gateway's id of the call's operation, or empty to say that there is none
  */
 public record ManualSettlement(OperationRef ref, String operation) implements Encodable {
+    private static final long COMMIT_POLL_MS = 10;
+
     public enum Status {
         OPEN,
         SUCCEEDED,
@@ -36,7 +38,9 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
         /** The gateway has the call's operation, and has yet to decide it. */
         PENDING_AT_GATEWAY,
         /** A restored cluster holds the call back. */
-        HELD;
+        HELD,
+        /** The leader changed before the word was committed. Since V0_4. */
+        UNSAVED;
 
         static final List<Status> ALL = List.of(values());
     }
@@ -77,7 +81,11 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
         if (inFlightCall == null) {
             then.accept(Status.HELD);
         } else if (operation.isEmpty()) {
-            then.accept(inFlightCall.failByOperator() ? Status.OPEN : Status.PENDING_AT_GATEWAY);
+            if (inFlightCall.failByOperator()) {
+                awaitWord(dispatcher, open, then);
+            } else {
+                then.accept(Status.PENDING_AT_GATEWAY);
+            }
         } else {
             dispatcher.scheduler().gateway().read(inFlightCall.call(), operation, gatewayResult -> {
                 if (gatewayResult instanceof GatewayResult.Decided decided) {
@@ -92,6 +100,16 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
                             case GatewayResult.Nothing _, GatewayResult.Throttled _ -> Status.GATEWAY_SILENT;
                         });
             });
+        }
+    }
+
+    private static void awaitWord(CallDispatcher dispatcher, OperationRef open, Consumer<Status> then) {
+        if (!dispatcher.longProofs().lacksWord(open)) {
+            then.accept(Status.OPEN);
+        } else if (dispatcher.mayCall()) {
+            dispatcher.loop().schedule(COMMIT_POLL_MS, () -> awaitWord(dispatcher, open, then));
+        } else {
+            then.accept(Status.UNSAVED);
         }
     }
 

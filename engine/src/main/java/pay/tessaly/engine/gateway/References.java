@@ -69,10 +69,10 @@ public record References(String cluster) {
     }
 
     /**
-     * Other steps get a new key only when the last made no operation (a void is never declined), so all their attempts can share one reference.
+     * A reversal is tried again when it is declined. Other steps get a new key only when the last made no operation (a void is never declined), so all their attempts can share one reference.
      * A restored cluster, which can't know how many attempts were made, then finds the operation with one search.
      */
-    private static boolean isRetriedWhenDeclined(OperationRef ref) {
+    public static boolean isRetriedWhenDeclined(OperationRef ref) {
         return ref.kind() == OperationRef.Kind.REVERSAL;
     }
 }

@@ -85,6 +85,9 @@ public final class SplittableShard implements StateMachine {
         Encoder out = new Encoder();
         handover.give(given, shard.index(), out);
         inner.extensions().forEach(extension -> extension.handOver(given, out));
+        if (orchestrator.level().atLeast(FeatureLevel.V0_4)) {
+            orchestrator.spoiledKeys().write(given::contains, out);
+        }
         HandoverPart.appendAll(archive, child, out.toBytes());
         restartRole();
     }
@@ -118,6 +121,9 @@ public final class SplittableShard implements StateMachine {
         ownership.takeOver(archive.end(), copiedUpTo);
         parkedHoldsTaken = handover.take(in, new PositionMap(archive, lastPositionPage)::firstFrom);
         inner.extensions().forEach(extension -> extension.takeOver(in, new PositionMap(archive, lastPositionPage)));
+        if (in.remaining() > 0) {
+            orchestrator.spoiledKeys().load(in);
+        }
         restartRole();
     }
 

@@ -64,6 +64,18 @@ class GatewayIdentityTest {
     }
 
     @Test
+    void nothingIsSentUntilTheClusterHasTheAddressOnRecord() {
+        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(answer);
+        var whileTheDirectoryIsDown =
+                new GatewayIdentity(clusterSettings("founded"), 0, endpoint, "key", (_, _) -> {}, () -> {});
+
+        assertThat(run(whileTheDirectoryIsDown, EMPTY).isProved()).isFalse();
+
+        assertThat(start("other", EMPTY).isProved()).isTrue();
+        assertThat(run(whileTheDirectoryIsDown, EMPTY).isProved()).isFalse();
+    }
+
+    @Test
     void oneThatHasAnsweredCannotUntilThereIsAMark() {
         start("founded", EMPTY);
 

@@ -1,68 +1,122 @@
 package pay.tessaly.money.saga;
 
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
 /**
- * The keys that have lately met the gateway's stored error, and whose proof takes long. With this a proof goes on after a
- * crash. Nobody sends such a key again: the leader that notes it has stopped, and a later one finds it here first.
+ * The keys that have lately been given up, and whose proof takes long. With this a proof goes on after a crash or a split.
+ * Nobody sends such a key again: the leader that notes it has stopped, and a later one finds it here first.
  *
- * <p>A key that is missing only starts its proof again. So keys just age out, and a split hands none on.
+ * <p>A key that is missing only starts its proof again, so keys just age out. An operator's word is kept far longer.
  */
 public final class SpoiledKeys implements Encodable {
     /** The tag of {@link #note}'s command, in both kinds of book. */
     public static final int COMMAND = 80;
 
     private static final long KEEP_MS = 600_000;
+    private static final long KEEP_WORD_MS = 7 * 24 * 3_600_000L;
     private static final int MAX_KEYS = 10_000;
 
-    /** The proof had {@code leftMs} to go at some moment before {@code notedMs}, by the wall clock. */
-    public record Wait(long notedMs, long leftMs) {
+    /** A wait is stored as one number: its cause, above this many bits of milliseconds. */
+    private static final int TIME_BITS = 32;
+
+    public enum Cause {
+        STORED_ERROR,
+        /** The gateway has rejected every copy that was ever sent. */
+        REJECTED,
+        /** An operator says that it moved no money. */
+        OPERATOR;
+
+        private static final List<Cause> ALL = List.of(values());
+
+        public FeatureLevel since() {
+            return this == STORED_ERROR ? FeatureLevel.V0_3 : FeatureLevel.V0_4;
+        }
+    }
+
+    /** The proof had {@link #leftMs} to go at some moment before {@code notedMs}, by the wall clock. */
+    public record Wait(long notedMs, long form) {
+        public Cause cause() {
+            return Cause.ALL.get((int) (form >>> TIME_BITS));
+        }
+
+        public long leftMs() {
+            return form & ((1L << TIME_BITS) - 1);
+        }
+
         private boolean isStale(long nowMs) {
-            return notedMs < nowMs - KEEP_MS;
+            return notedMs < nowMs - (cause() == Cause.OPERATOR ? KEEP_WORD_MS : KEEP_MS);
         }
     }
 
     private final SequencedMap<OperationRef, Wait> oldestFirst = new LinkedHashMap<>();
 
-    public static Command note(OperationRef ref, long leftMs) {
+    /** Apart, so that no flood of errors pushes one out. */
+    private final SequencedMap<OperationRef, Wait> words = new LinkedHashMap<>();
+
+    public static Command note(OperationRef ref, Cause cause, long leftMs) {
+        return note(ref, (long) cause.ordinal() << TIME_BITS | leftMs);
+    }
+
+    public static Command note(OperationRef ref, long form) {
         return out -> {
             ref.write(out.number(COMMAND));
-            out.number(leftMs);
+            out.number(form);
         };
     }
 
-    public Verdict add(OperationRef ref, long leftMs, long nowMs) {
-        while (!oldestFirst.isEmpty()
-                && (oldestFirst.size() >= MAX_KEYS
-                        || oldestFirst.firstEntry().getValue().isStale(nowMs))) {
-            oldestFirst.pollFirstEntry();
+    public Verdict add(OperationRef ref, long form, long nowMs) {
+        Wait wait = new Wait(nowMs, form);
+        SequencedMap<OperationRef, Wait> table = tableOf(wait);
+        while (!table.isEmpty()
+                && (table.size() >= MAX_KEYS || table.firstEntry().getValue().isStale(nowMs))) {
+            table.pollFirstEntry();
         }
-        oldestFirst.putIfAbsent(ref, new Wait(nowMs, leftMs));
+        table.putIfAbsent(ref, wait);
         return Verdict.OK;
+    }
+
+    private SequencedMap<OperationRef, Wait> tableOf(Wait wait) {
+        return wait.cause() == Cause.OPERATOR ? words : oldestFirst;
     }
 
     /** An old one doesn't count, since the cluster that a backup came from may have forgotten it and sent it again. */
     public @Nullable Wait find(OperationRef ref, long nowMs) {
-        Wait wait = oldestFirst.get(ref);
+        Wait wait = words.getOrDefault(ref, oldestFirst.get(ref));
         return wait == null || wait.isStale(nowMs) ? null : wait;
     }
 
     @Override
     public void write(Encoder out) {
-        out.list(oldestFirst.entrySet(), (entry, to) -> {
+        write(_ -> true, out);
+    }
+
+    /** Writes those of some checkouts, for {@link #load}. */
+    public void write(Predicate<String> owners, Encoder out) {
+        List<Map.Entry<OperationRef, Wait>> entries = Stream.concat(
+                        oldestFirst.entrySet().stream(), words.entrySet().stream())
+                .filter(entry -> owners.test(entry.getKey().owner()))
+                .toList();
+        out.list(entries, (entry, to) -> {
             entry.getKey().write(to);
-            to.number(entry.getValue().notedMs).number(entry.getValue().leftMs);
+            to.number(entry.getValue().notedMs).number(entry.getValue().form);
         });
     }
 
     public void load(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
-            oldestFirst.put(OperationRef.read(in), new Wait(in.number(), in.number()));
+            OperationRef ref = OperationRef.read(in);
+            Wait wait = new Wait(in.number(), in.number());
+            tableOf(wait).put(ref, wait);
         }
     }
 }

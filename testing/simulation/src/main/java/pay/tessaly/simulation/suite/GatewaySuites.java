@@ -34,7 +34,7 @@ public final class GatewaySuites {
                                                 new BrokenBounds(world),
                                                 new Fence(world),
                                                 new ReplicasAgree(world))),
-                                24),
+                                64),
                         new Listed(
                                 new Suite(
                                         "handed-proofs",

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.check.RetriesPauseAndEnd;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.NodeLogs;
 import pay.tessaly.simulation.world.Scenario;
@@ -59,6 +60,7 @@ public record Suite(
     private void play(World world) {
         Timeline time = world.time();
         time.trace(world.shape()::toString);
+        RetriesPauseAndEnd.watch(world);
         world.found();
         List<Scenario> parts = scenarios.apply(world);
         time.passMs(world.shape().faultyMs());

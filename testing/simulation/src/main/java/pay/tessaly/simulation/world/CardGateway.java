@@ -30,12 +30,20 @@ public final class CardGateway implements Surroundings {
     static final String KEY = "gateway-key";
     static final String WEBHOOK_SECRET = "whsec_c2ltdWxhdGlvbg==";
 
+    /** Sees each call of a node's, and what it got, if only a timeout. */
+    public interface Exchanges {
+        void asked(Machine caller, Request request);
+
+        void answered(Machine caller, Request request, Response response);
+    }
+
     private final World world;
     private final Timeline time;
     private final SimulatedGateway gateway;
     private final Handler handler;
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
 
+    private final List<Exchanges> exchanges = new ArrayList<>();
     private final Set<String> servedPages = new HashSet<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
@@ -88,6 +96,10 @@ public final class CardGateway implements Surroundings {
         listeners.add(listener);
     }
 
+    public void onExchange(Exchanges watcher) {
+        exchanges.add(watcher);
+    }
+
     /** Calls the control API, under {@code /sim/}. */
     public Response control(String method, String target, String json) {
         List<Response> answers = new ArrayList<>();
@@ -131,12 +143,14 @@ public final class CardGateway implements Surroundings {
         return (request, timeoutMs, then) -> {
             time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
             listeners.forEach(listener -> listener.accept(caller, request));
+            exchanges.forEach(each -> each.asked(caller, request));
             world.exchange(handler, request, timeoutMs, response -> {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
                 if (request.target().startsWith("/v1/settlements")) {
                     servedPages.add(response.bodyText());
                 }
+                exchanges.forEach(each -> each.answered(caller, request, response));
                 loop.execute(() -> then.accept(response));
             });
         };

@@ -16,6 +16,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.check.RetriesPauseAndEnd;
 
 /** Three idle nodes that have made one sale, for scripts about calls in doubt. Callbacks are lost unless a script says otherwise. */
 abstract class DoubtWorld {
@@ -30,11 +31,8 @@ abstract class DoubtWorld {
     final List<Request> requests = new ArrayList<>();
 
     DoubtWorld() {
-        this(86_400_000);
-    }
-
-    DoubtWorld(long keyTtlMs) {
-        world = new World(time, new Shape(3, 0, 1, 1, 1, 20_000, keyTtlMs, 0));
+        world = new World(time, new Shape(3, 0, 1, 1, 1, 20_000, 86_400_000, 0));
+        RetriesPauseAndEnd.watch(world);
         world.found();
         calm();
         order("/v1/checkouts/sale", "tok");

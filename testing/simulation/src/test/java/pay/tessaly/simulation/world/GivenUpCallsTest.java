@@ -1,0 +1,120 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Response;
+
+/** A call that a leader has stopped sending stays stopped, and its wait goes on, whoever has it next. */
+class GivenUpCallsTest extends DoubtWorld {
+    private static final Response REJECTION = json(422, "{}");
+
+    /** Of checkouts on both sides of a split. Each has been sent for the first time when this returns. */
+    private List<String> refundsThatGet(Response answer) {
+        List<String> sales =
+                IntStream.range(0, 8).mapToObj(number -> CHECKOUT + number).toList();
+        sales.forEach(sale -> order(sale, "tok"));
+        time.passMs(5000);
+        answer(request -> request.target().equals("/v1/refunds"), answer);
+        List<String> refunds = sales.stream().map(sale -> sale + "/refunds/r").toList();
+        refunds.forEach(this::refund);
+        time.passMs(100);
+        return refunds;
+    }
+
+    private void split() {
+        world.client().await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
+    }
+
+    @Test
+    void theProofAfterAStoredErrorGoesOnAcrossASplit() {
+        List<String> refunds = refundsThatGet(STORED_ERROR);
+        time.passMs(20_000);
+        split();
+        time.passMs(13_000);
+        heal();
+        time.passMs(12_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("succeeded");
+        assertThat(sent("/v1/refunds")).isEqualTo(2L * refunds.size());
+    }
+
+    @Test
+    void rejectedRefundsFailAcrossASplitAndACrash() {
+        List<String> refunds = refundsThatGet(REJECTION);
+        time.passMs(20_000);
+        split();
+        time.passMs(10_000);
+        crashLeaders();
+        time.passMs(29_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    /** Its next leader can't know that no copy went unanswered. */
+    @Test
+    @ExpectedToFail(value = "split-strands-rejected-refunds", withExceptions = AssertionError.class)
+    void rejectedRefundsFailAcrossASplitInTheirFirstTenSeconds() {
+        List<String> refunds = refundsThatGet(REJECTION);
+        split();
+        time.passMs(120_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "stored-500-after-slow-start-is-late", withExceptions = AssertionError.class)
+    void aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime() {
+        weather("\"error_500_before\": 1, \"latency_ms\": {\"p50\": 1000, \"p99\": 1000}");
+        payOut();
+        time.passMs(500);
+        world.machines().forEach(Machine::kill);
+        calm();
+        time.passMs(28_000);
+        world.machines().forEach(Machine::start);
+        time.passMs(32_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    @Test
+    void noLaterLeaderSendsWhatAnOperatorHasFailed() {
+        answer(DoubtWorld::isWrite, json(502, ""));
+        payOut();
+        time.passMs(15_000);
+
+        assertThat(settleAsFailed("p:a:p:1").status()).isEqualTo(202);
+        crashLeaders();
+        heal();
+        time.passMs(50_000);
+
+        assertThat(made(OperationType.PAYOUT)).isEmpty();
+        assertThat(status(PAYOUT)).isEqualTo("failed");
+    }
+
+    @Test
+    void anOperatorsWordOnOneReversalSettlesNoOther() {
+        declare(NO_BOUNDS);
+        world.gateway().intercept(request -> {
+            if (!request.target().equals("/v1/refunds")) {
+                return null;
+            }
+            weather("\"decline_refund\": 1");
+            return sent("/v1/refunds") == 1 ? null : STORED_ERROR;
+        });
+        order(CHECKOUT, "tok_decline_second_capture");
+        time.passMs(10_000);
+        assertThat(sent("/v1/refunds")).isEqualTo(2);
+
+        for (String seller : List.of("a", "b")) {
+            assertThat(settleAsFailed("x:order:" + seller + ":1").status()).isIn(200, 404);
+        }
+        time.passMs(50_000);
+
+        assertThat(sent("/v1/refunds")).isEqualTo(2);
+    }
+}
