@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,12 +33,11 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     Finding rejections() {
         expectStatus(404, adapter.get("/v1/operations/op_none"), "a read of an unknown id");
         Breach.unless(adapter.search(sandbox.authorization()).isEmpty(), () -> "a search found an unused reference");
-        int status = Adapter.eventually(
-                        "an answer to a bad request",
-                        () -> Optional.of(adapter.send(sandbox.authorization().with("amount", -1)))
-                                .filter(answer -> !Adapter.isStoredError(answer)))
-                .status();
-        Breach.unless(status == 400 || status == 422, () -> "a negative amount got " + status + ", not 400 or 422");
+        Response rejection = Adapter.eventually(
+                "an answer to a bad request",
+                () -> Optional.of(adapter.send(sandbox.authorization().with("amount", -1)))
+                        .filter(answer -> !Adapter.isStoredError(answer)));
+        expectRejection(rejection, "a negative amount");
         return Finding.passed("an unknown id and a bad amount are rejected");
     }
 
@@ -101,7 +101,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
             Order other = order.body().has("amount")
                     ? order.with("amount", order.body().path("amount").asLong() + 1)
                     : order.with("authorization", hold().path("id"));
-            expectStatus(422, adapter.send(other), "a used key with another body at " + order.path());
+            expectRejection(adapter.send(other), "a used key with another body at " + order.path());
             return Optional.of(id);
         });
     }
@@ -191,6 +191,12 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
 
     private JsonNode hold() {
         return sandbox.hold(adapter);
+    }
+
+    private static void expectRejection(Response answer, String what) {
+        Breach.unless(
+                Set.of(400, 404, 422).contains(answer.status()),
+                () -> "%s got %d, not 400, 404 or 422".formatted(what, answer.status()));
     }
 
     private static void expectStatus(int status, Response answer, String what) {

@@ -1,12 +1,14 @@
 package pay.tessaly.cli.adapter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -80,6 +82,42 @@ class CarelessAdapterTest {
                 .hasMessageContaining("8 operations at " + path);
         assertThatThrownBy(new ProfileChecks(adapter, sandbox, 1, 10, 86_400_000)::keyTtl)
                 .hasMessageContaining("a key gave");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"authorization", "capture", "void", "refund", "payout"})
+    void theSearchIsTriedOnEveryType(String type) {
+        Adapter adapter = adapter(
+                request -> request,
+                answer -> answer.startsWith("{\"operations\"") && answer.contains("\"type\":\"" + type + '"')
+                        ? "{\"operations\":[]}"
+                        : answer);
+
+        assertThatThrownBy(new ProfileChecks(adapter, sandbox, 1, 10, 86_400_000)::searchLag)
+                .hasMessageContaining("the search missed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 404})
+    void anyOfTheStatusesOfARejectionPasses(int status) {
+        Adapter strict = adapter(request -> request, answer -> answer);
+        Adapter other = new Adapter(
+                (request, timeoutMs, then) -> strict.endpoint()
+                        .send(
+                                request,
+                                timeoutMs,
+                                answer -> then.accept(
+                                        answer.status() == 422
+                                                ? new Response(status, Headers.JSON, answer.body())
+                                                : answer)),
+                strict.key(),
+                strict.profile(),
+                strict.timeoutMs());
+
+        var checks = new ProtocolChecks(other, sandbox);
+        assertThat(List.of(checks.idempotency(), checks.rejections()))
+                .extracting(Finding::verdict)
+                .containsOnly(Finding.Verdict.PASSED);
     }
 
     @Test

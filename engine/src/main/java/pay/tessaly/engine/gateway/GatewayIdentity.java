@@ -11,9 +11,10 @@ import pay.tessaly.base.MalformedException;
  * Finds out whether what answers at one of a node's addresses is the cluster's gateway, and takes the node's key. A key
  * that is replayed at another gateway, or another account, moves money again.
  *
- * <p>The proof is the <em>mark</em>: the id in the first row of the settlement feed, which never changes and which no
- * other account has. Until something has settled there is none, and the address at which the gateway first answered
- * stands in for it. If none has ever answered, nothing was sent, so a mistyped address can be replaced.
+ * <p>The proof is the <em>mark</em>: the id in the first row of the settlement feed, which never changes. An adapter may number
+ * its operations, so the first row that has a reference must be the same too, since no other account has that. Until something has
+ * settled there is neither, and the address at which the gateway first answered stands in. If none has ever answered, nothing was
+ * sent, so a mistyped address can be replaced.
  */
 final class GatewayIdentity {
     /** One failure may be a lost packet, and would let a node with a wrong key become ready. */
@@ -25,6 +26,11 @@ final class GatewayIdentity {
     /** A new address first leaves the founder's time to answer for any node that has it. */
     private static final int ANSWERS_BEFORE_CLAIM = 3;
 
+    /** How many rows are searched for one with a reference. Fees and bank transfers have none. */
+    private static final int FIRST_ROWS = 100;
+
+    private static final String NO_REFERENCE = "none";
+
     private final GatewaySettings clusterSettings;
     private final int place;
     private final String address;
@@ -35,6 +41,7 @@ final class GatewayIdentity {
     private volatile boolean proved;
     private volatile boolean keySuspect;
     private @Nullable String provedMark;
+    private @Nullable String provedReference;
     private String fault = "";
     private int lastStatus;
     private int probes;
@@ -91,21 +98,26 @@ final class GatewayIdentity {
      */
     void attend(Map<String, String> settings, FeatureLevel level, boolean offers) {
         String mark = settings.get(markSetting(place));
-        boolean settled =
-                mark == null ? !offers && address.equals(settings.get(addressSetting(place))) : mark.equals(provedMark);
+        String reference = settings.get(referenceSetting(place));
+        boolean settled = mark == null
+                ? !offers && address.equals(settings.get(addressSetting(place)))
+                : mark.equals(provedMark) && (reference == null ? !offers : reference.equals(provedReference));
         if (!proved || keySuspect || !fault.isEmpty() || !settled) {
             if (++probes == SILENT_PROBES_FOR_OUTAGE) {
                 changed.run();
             }
-            feed.read(0, 1, rows -> onPage(rows, settings, level), _ -> onFailure());
+            feed.read(0, FIRST_ROWS, rows -> onPage(rows, settings, level), _ -> onFailure());
         }
     }
 
     private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings, FeatureLevel level) {
         String mark = settings.get(markSetting(place));
+        String recorded = settings.get(referenceSetting(place));
         String first;
+        String reference = "";
         try {
             Settlements.Row row = rows.hasNext() ? rows.next() : null;
+            reference = row == null ? "" : firstReference(row, rows);
             // An older node gets no mark from some rows that aren't understood, and would take ours for another feed's.
             boolean mayMarkAny = mark != null || level.atLeast(FeatureLevel.V0_4);
             first = row != null && (mayMarkAny || !row.movement().type().isUnknown()) ? row.mark() : "";
@@ -121,13 +133,30 @@ final class GatewayIdentity {
         keySuspect = false;
         if (mark == null) {
             judgeByAddress(first, settings, level);
-        } else if (first.equals(mark) || clusterSettings.mayStartEmpty()) {
+        } else if ((first.equals(mark) && (recorded == null || recorded.equals(reference)))
+                || clusterSettings.mayStartEmpty()) {
             provedMark = mark;
+            provedReference = recorded;
             conclude("");
         } else {
             conclude("--gateway %s has another settlement feed than the cluster's gateway; it could move money twice"
                     .formatted(address));
         }
+        if (proved && recorded == null && !reference.isEmpty()) {
+            configure.accept(referenceSetting(place), reference);
+        }
+    }
+
+    /** Names the first row with a reference by that and its place. It is empty while there may yet be one. */
+    private static String firstReference(Settlements.Row first, Iterator<Settlements.Row> rest) {
+        Settlements.Row row = first;
+        while (row.reference().isEmpty() && row.seq() < FIRST_ROWS && rest.hasNext()) {
+            row = rest.next();
+        }
+        if (row.reference().isEmpty()) {
+            return row.seq() < FIRST_ROWS ? "" : NO_REFERENCE;
+        }
+        return row.seq() + " " + row.reference();
     }
 
     private void judgeByAddress(String first, Map<String, String> settings, FeatureLevel level) {
@@ -172,6 +201,10 @@ final class GatewayIdentity {
 
     static String markSetting(int place) {
         return "gateway-mark/" + place;
+    }
+
+    private static String referenceSetting(int place) {
+        return "gateway-first-reference/" + place;
     }
 
     private static String addressSetting(int place) {

@@ -27,7 +27,7 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
 
     @Override
     public GatewayProfile get() {
-        String latest = reactor.view().placement().settings().get(SETTING);
+        String latest = reactor.view().newest().settings().get(SETTING);
         if (latest != null && !latest.equals(shared)) {
             shared = latest;
             GatewayProfile clusters = parse(latest);

@@ -56,6 +56,19 @@ class GatewayIdentityTest {
     }
 
     @Test
+    void anotherAccountThatNumbersItsOperationsAlikeIsRefused() {
+        String funded = "1,bt_1,bank_transfer,,,USD,5000,t\n";
+        Response own = page(funded + "2,ca_3,capture,shop:c:1:a:1,au_2,USD,5,t\n");
+        run(start("founded", page(funded)), own);
+
+        assertThat(start("founded", own).isProved()).isTrue();
+        assertThat(start("founded", page(funded + "2,ca_3,capture,other:c:1:a:1,au_2,USD,5,t\n"))
+                        .fault())
+                .contains("another settlement feed");
+        assertThat(start("founded", page(funded)).isProved()).isFalse();
+    }
+
+    @Test
     void anAddressThatNeverAnsweredCanBeReplaced() {
         start("founded", Response.NO_ANSWER);
 

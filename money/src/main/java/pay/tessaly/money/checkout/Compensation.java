@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.OperationRef.Kind;
@@ -42,7 +43,7 @@ final class Compensation {
         return capture.isDeclined()
                 && capture.operation().isEmpty()
                 && checkout.steps.voiding().hasSucceeded()
-                && checkout.mayCaptureEarly(context.level());
+                && (context.level().atLeast(FeatureLevel.V0_4) || checkout.mayCaptureEarly(context.level()));
     }
 
     static boolean isReversalDue(Checkout checkout, int leg) {

@@ -151,6 +151,22 @@ class AbsenceTest extends DoubtWorld {
     }
 
     @Test
+    void aLegWhoseCaptureNeverArrivedIsCanceledAndNotDeclined() {
+        world.client().await("PUT", CHECKOUT + "?wait=5&until=authorized", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual",
+                 "legs": [{"seller": "a", "amount": 1000}]}""");
+        answer(request -> request.target().equals("/v1/captures"), Response.NO_ANSWER);
+        world.client().await("POST", CHECKOUT + "/capture", "");
+        world.client().await("POST", CHECKOUT + "/cancel", "");
+        time.passMs(1000);
+        crashLeaders();
+        time.passMs(20_000);
+
+        assertThat(world.client().get(CHECKOUT).findValuesAsString("status"))
+                .containsExactly("compensated", "canceled");
+    }
+
+    @Test
     void anOperatorsWordDoesNotFailAPayoutThatTheFeedShows() {
         declare(NO_BOUNDS);
         breach("\"error_completes_ms\": 15000");
