@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
+import pay.tessaly.cli.remote.Output;
 import pay.tessaly.http.Trust;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -34,12 +35,18 @@ public final class Main {
         trustAuthority();
         CommandLine tpay = new CommandLine(new Main());
         Commands.addTo(tpay, arguments.length == 0 ? "" : arguments[0]);
-        System.exit(tpay.setExpandAtFiles(false)
+        int status = tpay.setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .setParameterExceptionHandler((misuse, _) -> explain(misuse))
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
-                .execute(arguments));
+                .execute(arguments);
+        if (status == 0 && Output.OUT.checkError()) {
+            CommandFailure lost = CommandFailure.outputLost();
+            System.err.println("tpay: " + lost.getMessage());
+            status = lost.exitStatus();
+        }
+        System.exit(status);
     }
 
     /** {@code tpay help checkout get} means {@code tpay checkout get --help}. */

@@ -3,8 +3,11 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Debt;
 import pay.tessaly.client.Order;
@@ -100,7 +105,7 @@ class PaymentCommandsIT {
     @Test
     void pendingFundsArePaidOutOnlyOnceTheyAreReleased() throws Exception {
         String legs = "s-30:1000:100 --leg s-31:500 --payable s-30=release --payable s-31=2999-01-01T00:00:00Z";
-        assertThat(tpay(1, BUY.formatted("typo", "tok_visa", "s-30:1 --payable s-3=release")))
+        assertThat(tpay(2, BUY.formatted("typo", "tok_visa", "s-30:1 --payable s-3=release")))
                 .contains("no --leg");
         tpay(0, BUY.formatted("deferred", "tok_visa", legs));
         assertThat(tpay(0, "funds list s-31")).containsPattern("deferred +USD +500 +2999-01-01");
@@ -170,6 +175,57 @@ class PaymentCommandsIT {
         assertThat(tpay(0, "checkout timeline outage")).containsPattern("authorization +100 +open");
         tpay(0, "sandbox weather healthy");
         tpay(0, buy + " --wait 120");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkout get c --wait -1", "balance platform:fees", "payout-hold list", "cluster split"})
+    void flagsThatCannotBeRightAreBadUsage(String line) throws Exception {
+        Tpay.start(folder, Map.of("TPAY_KEY", key), line.split(" ")).expectExit(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "ledger trial-balance", "keys create lost --scope metrics", "--version"})
+    void outputThatIsLostIsNoSuccess(String line) throws Exception {
+        tpay(0, BUY.formatted("heard", "tok_visa", "s-40:100"));
+        String command = Tpay.inCheckout("tpay") + ' ' + line + " >/dev/full";
+
+        assertThat(Tpay.startProgram("sh", folder, Map.of(), "-c", command).expectExit(3))
+                .contains("can't be written")
+                .doesNotContainPattern("next: \\S");
+    }
+
+    @Test
+    void followingEventsEndsWithACursorOnASignal() throws Exception {
+        tpay(0, BUY.formatted("heard", "tok_visa", "s-40:100"));
+        Tpay following = Tpay.start(folder, "events", "--follow");
+        following.await("(heard)");
+        following.close();
+
+        assertThat(following.expectExit(143)).contains("next: ");
+    }
+
+    @Test
+    void aRunThatHasStartedAndCannotBeFollowedIsUnsettled() throws Exception {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/", call -> {
+            call.sendResponseHeaders(call.getRequestMethod().equals("PUT") ? 202 : 401, -1);
+            call.close();
+        });
+        node.start();
+        try {
+            Map<String, String> settings =
+                    Map.of("TPAY_URL", "http://127.0.0.1:" + node.getAddress().getPort(), "TPAY_KEY", key);
+            assertThat(Tpay.start(folder, settings, "payout-run", "start", "r", "--currency=USD")
+                            .expectExit(3))
+                    .contains("the run has started");
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void aCursorMayBeginAsAnOptionDoes() throws Exception {
+        assertThat(tpay(1, "events --after -hX")).contains("not a cursor that this cluster gave out");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.net.URI;
@@ -38,7 +40,12 @@ public record Checkout(
     }
 
     /** Send the shopper to the URL, and call {@link Tessaly#resumeCheckout} when they are back. */
-    public record Action(URI url, Instant expiresAt) {}
+    public record Action(URI url, Instant expiresAt) {
+        @JsonCreator
+        static Action of(@JsonProperty("url") String url, @JsonProperty("expires_at") Instant expiresAt) {
+            return new Action(BrowserUrls.parse(url), expiresAt);
+        }
+    }
 
     public Leg leg(String seller) {
         return legs.stream()

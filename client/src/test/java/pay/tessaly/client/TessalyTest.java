@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.client.ScriptedNodes.Line;
 import pay.tessaly.client.ScriptedNodes.Seen;
@@ -69,6 +70,20 @@ class TessalyTest {
 
         List<String> ids = nodes.seen.stream().map(Seen::id).toList();
         assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ' ', textBlock = """
+            https://bank.example/acs?md=4711|web https://bank.example/acs?md=4711%7Cweb
+            https://bank.example/[a]?q={1}%#x#y https://bank.example/%5Ba%5D?q=%7B1%7D%25#x%23y
+            https://[::1]:8443/acs?md=a%20b&c=d+e https://[::1]:8443/acs?md=a%20b&c=d+e
+            """)
+    void aChallengeMayHaveAnyUrlThatABrowserTakes(String given, String returned) throws Exception {
+        start(QUICK, reply(202, """
+                {"id": "c-1", "status": "requires_action", "version": 1, "shopper": "u-1", "currency": "USD", "legs": [],
+                 "action": {"type": "redirect", "url": "%s", "expires_at": "2027-01-07T09:40:00.000Z"}}""".formatted(given)));
+
+        assertThat(create(Wait.NONE).action().url()).hasToString(returned);
     }
 
     static Stream<Arguments> endings() {

@@ -106,10 +106,10 @@ public final class CheckGatewayCommand implements Callable<Integer> {
     /** The findings by their checks' names. */
     public Map<String, Finding> run(UnaryOperator<@Nullable String> environment) {
         if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-            throw new CommandFailure("the adapter must be an http or https URL, not " + url);
+            throw CommandFailure.misuse("the adapter must be an http or https URL, not " + url);
         }
         if (samples < 1 || samples > MAX_SAMPLES || watchS < 1) {
-            throw new CommandFailure("--samples must be 1 to " + MAX_SAMPLES + ", and --watch at least 1");
+            throw CommandFailure.misuse("--samples must be 1 to " + MAX_SAMPLES + ", and --watch at least 1");
         }
         EventLoopGroup loops = EventLoops.create("check", 1);
         try {

@@ -91,7 +91,7 @@ public final class Restore {
     /** The node reports its real zone, roles and cores when it starts, and the directory then moves shards to suit. */
     private static Member member(String name, String address) {
         if (!Ids.isValid(name)) {
-            throw new CommandFailure("a node's name is 1 to 64 characters of A-Za-z0-9_.-, not " + name);
+            throw CommandFailure.misuse("a node's name is 1 to 64 characters of A-Za-z0-9_.-, not " + name);
         }
         PeerNetwork.parse(address);
         return new Member(name, address, "", ShardKinds.ALL, 1, Member.State.ACTIVE);

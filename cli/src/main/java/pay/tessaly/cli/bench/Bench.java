@@ -71,7 +71,7 @@ record Bench(
 
     Bench {
         if (!(base > 0 && Double.isFinite(base))) {
-            throw new CommandFailure("--base must be a positive number, not " + base);
+            throw CommandFailure.misuse("--base must be a positive number, not " + base);
         }
     }
 

@@ -64,7 +64,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (tls && gatewayHttp1) {
-            throw new CommandFailure("--gateway-http1 can't be used with --tls");
+            throw CommandFailure.misuse("--gateway-http1 can't be used with --tls");
         }
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
@@ -91,7 +91,7 @@ public final class BenchCommand implements Callable<Integer> {
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */
     private void prepare(Path report) throws IOException {
         if (Files.exists(report) && Files.isSameFile(report, file)) {
-            throw new CommandFailure("--json would overwrite the workload file");
+            throw CommandFailure.misuse("--json would overwrite the workload file");
         }
         try {
             Files.writeString(report, "");

@@ -84,7 +84,7 @@ final class ConditionOptions {
 
     private static void require(boolean holds, String otherwise) {
         if (!holds) {
-            throw new CommandFailure(otherwise);
+            throw CommandFailure.misuse(otherwise);
         }
     }
 }

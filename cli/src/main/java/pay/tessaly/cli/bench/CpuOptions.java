@@ -39,7 +39,7 @@ final class CpuOptions {
             throw new CommandFailure("the nodes and the tools each need CPUs of their own, out of " + allowed);
         }
         if (!Collections.disjoint(servers.cpus(), tools.cpus())) {
-            throw new CommandFailure("--server-cpus and --tool-cpus overlap");
+            throw CommandFailure.misuse("--server-cpus and --tool-cpus overlap");
         }
         servers.requireUsable();
         tools.requireUsable();

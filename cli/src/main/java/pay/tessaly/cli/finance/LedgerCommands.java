@@ -8,7 +8,6 @@ import static pay.tessaly.client.Paths.path;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Money;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.client.Reply;
@@ -86,12 +85,7 @@ public final class LedgerCommands extends RemoteCommand {
                         .valueStream()
                         .map(entry -> entry + "\n")
                         .collect(joining()));
-        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json"), page -> {
-            print.accept(page);
-            if (OUT.checkError()) {
-                throw new CommandFailure("the export is incomplete, since its output can't be written");
-            }
-        });
+        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json"), print);
     }
 
     @Command(description = "The sellers whose payable balance is below zero.")

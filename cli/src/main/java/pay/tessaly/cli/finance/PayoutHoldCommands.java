@@ -23,7 +23,7 @@ public final class PayoutHoldCommands extends RemoteCommand {
 
         String holds() {
             if (all == (seller != null)) {
-                throw new CommandFailure("give either --seller or --all");
+                throw CommandFailure.misuse("give either --seller or --all");
             }
             return seller == null ? "/v1/payout-holds" : path("/v1/sellers/{}/payout-holds", seller);
         }

@@ -4,6 +4,7 @@ import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
@@ -37,7 +38,12 @@ public final class PayoutRunCommands extends RemoteCommand {
         JsonNode run = node.put(path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum));
         for (int polls = 1; !run.has("finished_at"); polls++) {
             Thread.sleep(Remote.POLL);
-            run = node.get(path(RUN, id));
+            try {
+                run = node.get(path(RUN, id));
+            } catch (CommandFailure unreadable) {
+                throw CommandFailure.unsettled("the run has started, and goes on, but can't be followed: "
+                        + unreadable.getMessage() + ". Run the same command again");
+            }
             if (polls % POLLS_PER_REPORT == 0) {
                 System.err.printf(
                         "%s of %s accounts examined, %s paid, %s pending%s%n",

@@ -66,7 +66,7 @@ public final class AdminClient {
 
     public AdminClient(URI url, String key) {
         if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-            throw new CommandFailure("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
+            throw CommandFailure.misuse("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
         }
         this.url = url;
         this.key = key;

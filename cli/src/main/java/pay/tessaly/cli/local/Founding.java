@@ -31,7 +31,7 @@ public final class Founding {
 
         public Shape {
             if (nodes < Shard.MIN_REPLICAS) {
-                throw new CommandFailure("--nodes must be at least 3, since each shard has three replicas");
+                throw CommandFailure.misuse("--nodes must be at least 3, since each shard has three replicas");
             }
             check("--replicas", replicas, nodes);
             check("--directory-replicas", directoryReplicas, nodes);
@@ -56,10 +56,10 @@ public final class Founding {
 
         private static void check(String option, @Nullable Integer count, int nodes) {
             if (count != null && count != Shard.MIN_REPLICAS && count != Shard.MAX_REPLICAS) {
-                throw new CommandFailure(option + " must be 3 or 5, not " + count);
+                throw CommandFailure.misuse(option + " must be 3 or 5, not " + count);
             }
             if (count != null && count > nodes) {
-                throw new CommandFailure(option + " " + count + " needs --nodes " + count + " or more");
+                throw CommandFailure.misuse(option + " " + count + " needs --nodes " + count + " or more");
             }
         }
 

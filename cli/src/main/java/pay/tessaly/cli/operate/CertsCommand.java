@@ -44,7 +44,7 @@ public final class CertsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (days < 1 || days > 3650) {
-            throw new CommandFailure("--days must be from 1 to 3650");
+            throw CommandFailure.misuse("--days must be from 1 to 3650");
         }
         Map<String, List<String>> hostsByNode = new LinkedHashMap<>();
         for (String node : nodes) {
@@ -53,7 +53,7 @@ public final class CertsCommand implements Callable<Integer> {
             if (!hosts.stream()
                     .allMatch(host ->
                             IPAddress.isValid(host) || HOST_NAME.matcher(host).matches())) {
-                throw new CommandFailure("expected NAME=HOST with no port, such as n1=10.0.0.1, but found " + node);
+                throw CommandFailure.misuse("expected NAME=HOST with no port, such as n1=10.0.0.1, but found " + node);
             }
             hostsByNode.put(parts.group(1), hosts);
         }

@@ -91,7 +91,7 @@ public final class ClusterCommand extends RemoteCommand {
             @Option(names = "--clear", description = "Spread them over all zones again.") boolean clear)
             throws InterruptedException {
         if (zone.isEmpty() != clear) {
-            throw new CommandFailure("give either a zone or --clear");
+            throw CommandFailure.misuse("give either a zone or --clear");
         }
         String path = "/v1/cluster/leader-zone";
         output.say(
@@ -111,7 +111,7 @@ public final class ClusterCommand extends RemoteCommand {
             @Option(names = "--auto", description = "Let them split as nodes join.") boolean auto)
             throws InterruptedException {
         if ((count == 0) != auto) {
-            throw new CommandFailure("give either a count or --auto");
+            throw CommandFailure.misuse("give either a count or --auto");
         }
         String path = "/v1/cluster/checkout-shards";
         output.say(

@@ -29,7 +29,7 @@ public final class BalanceCommand extends RemoteCommand implements Callable<Inte
         if (currency != null) {
             output.object(remote().get(Paths.account(isAccount ? name : "seller:" + name + ":payable", currency)));
         } else if (isAccount) {
-            throw new CommandFailure("an account needs --currency");
+            throw CommandFailure.misuse("an account needs --currency");
         } else {
             output.list(
                     remote().get(Paths.path("/v1/sellers/{}/balances", name)).path("balances"));

@@ -109,7 +109,7 @@ public final class CheckoutCommands extends PaymentCommand {
         private Order withChallenge(Order order) {
             if (returnUrl == null) {
                 if (challengeTimeoutS != null) {
-                    throw new CommandFailure("--challenge-timeout needs --return-url");
+                    throw CommandFailure.misuse("--challenge-timeout needs --return-url");
                 }
                 return order;
             }

@@ -2,11 +2,18 @@ package pay.tessaly.cli.payments;
 
 import static pay.tessaly.cli.remote.Output.OUT;
 
+import java.util.Stack;
 import java.util.concurrent.Callable;
+import pay.tessaly.cli.remote.Output;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterConsumer;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "events",
@@ -17,21 +24,40 @@ public final class EventsCommand extends RemoteCommand implements Callable<Integ
     @Option(
             names = "--after",
             paramLabel = "CURSOR",
+            parameterConsumer = AnyText.class,
             description = "Where to start: a cursor, or 'now'. Default: the first event.")
-    private String after = "";
+    private volatile String after = "";
 
     @Option(names = "--follow", description = "Keep printing new events.")
     private boolean follow;
 
+    /** A cursor may begin as an option does, with {@code -h}. */
+    static final class AnyText implements IParameterConsumer {
+        @Override
+        @SuppressWarnings("JdkObsolete") // It is picocli's own type.
+        public void consumeParameters(Stack<String> arguments, ArgSpec option, CommandSpec command) {
+            if (arguments.isEmpty()) {
+                throw new ParameterException(command.commandLine(), "--after needs a cursor");
+            }
+            option.setValue(arguments.pop());
+        }
+    }
+
     @Override
     public Integer call() throws InterruptedException {
+        // Events carry no cursor, so it is printed however the command ends: also by a failure or a signal.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println("next: " + after)));
         while (true) {
-            after = remote().follow("/v1/events", after, PAGE_EVENTS, "events", OUT::println);
-            if (!follow || OUT.checkError()) {
-                System.err.println("next: " + after);
-                return 0;
+            JsonNode page = remote().get("/v1/events", Remote.fields("after", after, "limit", PAGE_EVENTS));
+            page.path("events").forEach(OUT::println);
+            Output.requireWritten();
+            after = page.path("next").asString();
+            if (!page.path("more").asBoolean()) {
+                if (!follow) {
+                    return 0;
+                }
+                Thread.sleep(Remote.POLL);
             }
-            Thread.sleep(Remote.POLL);
         }
     }
 }

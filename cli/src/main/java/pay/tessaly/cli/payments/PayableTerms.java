@@ -16,7 +16,7 @@ final class PayableTerms {
     static List<Order.Leg> apply(Map<String, String> bySeller, List<Order.Leg> legs) {
         for (String seller : bySeller.keySet()) {
             if (legs.stream().noneMatch(leg -> leg.seller().equals(seller))) {
-                throw new CommandFailure("--payable names " + seller + ", who has no --leg");
+                throw CommandFailure.misuse("--payable names " + seller + ", who has no --leg");
             }
         }
         return legs.stream().map(leg -> apply(bySeller.get(leg.seller()), leg)).toList();
@@ -30,7 +30,8 @@ final class PayableTerms {
                 default -> leg.withPayableAt(OffsetDateTime.parse(terms).toInstant());
             };
         } catch (DateTimeParseException _) {
-            throw new CommandFailure("--payable takes release, or a time such as 2027-02-01T00:00:00Z, not " + terms);
+            throw CommandFailure.misuse(
+                    "--payable takes release, or a time such as 2027-02-01T00:00:00Z, not " + terms);
         }
     }
 }

@@ -40,7 +40,7 @@ abstract class PaymentCommand extends RemoteCommand {
 
         private Wait orElse(int usual) {
             if (seconds != null && seconds < 0) {
-                throw new CommandFailure("--wait can't be negative");
+                throw CommandFailure.misuse("--wait can't be negative");
             }
             return Wait.untilFinal(Duration.ofSeconds(seconds == null ? usual : seconds));
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import pay.tessaly.cli.local.CommandFailure;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +23,13 @@ public final class Output {
             scope = ScopeType.INHERIT,
             description = "Print the API's JSON. A list is one line for each item.")
     private boolean json;
+
+    /** So that a long list isn't read to its end for nothing, and no cursor is given out past what was lost. */
+    public static void requireWritten() {
+        if (OUT.checkError()) {
+            throw CommandFailure.outputLost();
+        }
+    }
 
     public boolean isJson() {
         return json;

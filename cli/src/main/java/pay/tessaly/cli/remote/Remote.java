@@ -83,6 +83,7 @@ public record Remote(Connection connection) {
         while (true) {
             Reply page = send("GET", path + query(paged), "");
             each.accept(page);
+            Output.requireWritten();
             JsonNode json = page.json();
             String cursor = json.path("next").asString(page.header("next-cursor"));
             if (cursor.isEmpty() || !json.path("more").asBoolean(true)) {
@@ -90,19 +91,6 @@ public record Remote(Connection connection) {
             }
             paged.put("after", cursor);
         }
-    }
-
-    /** Reads a feed, whose cursor stays valid at its end, for as long as it has more. Returns the cursor. */
-    public String follow(String path, String after, int limit, String name, Consumer<JsonNode> each)
-            throws InterruptedException {
-        String next = after;
-        JsonNode page;
-        do {
-            page = get(path, fields("after", next, "limit", limit));
-            page.path(name).forEach(each);
-            next = page.path("next").asString();
-        } while (page.path("more").asBoolean());
-        return next;
     }
 
     /** Like {@link #get}, but what doesn't exist reads as missing. */
