@@ -10,16 +10,16 @@
 | Limit how far a shard's time may move in one entry | Not built. After a real outage of a day, time must move by a day |
 | Never read the system's clock directly: the steady clock plus an offset that peers have confirmed | Chosen. A jump isn't seen for even one entry, and the rules, timers and signatures all get the same time with no change of their own |
 
-The offset follows the system's clock in steps of up to 2 s, and further only if a majority of the clocks that answered
-have gone there too. With no majority it stays, so two clocks that go wrong differently do no harm either. A node whose
+The offset follows the system's clock in steps of up to 2 s, and further only if most of all the members' clocks have gone there and
+[stayed for 60 s](bugs/most-clocks-jump-and-time-stays-ahead.md). [Silent members count against it](bugs/minority-clock-releases-funds.md). A node whose
 clock disagrees still [gives up its leaders](node-health.md): its certificates' checks and its log use the system's clock,
 and it should be noticed.
 
 A starting node has no earlier time to go by. It takes no part in consensus until a majority agrees, or a running peer
-has told it the time, which is one round trip. Two nodes that start alone and disagree take the earlier time after 1.5 s,
+has told it the time, which is one round trip. With neither it takes the earliest clock after 60 s,
 since a shard ignores a time in its past but never forgets one in the future.
 
 The tolerance is 2 s because a reading is known only to half its round trip, and round trips reach seconds under
 overload. Two nodes in service can thus differ by about 5 s at worst.
 
-**What is left.** If most clocks are wrong in the same way, they are believed. That can't be told from a correction.
+**What is left.** If most clocks are wrong in the same way for a minute, they are believed. That can't be told from a correction.

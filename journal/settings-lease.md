@@ -13,8 +13,7 @@ moment. A node with a full disk never learned of it, since a placement counted o
 
 The lease lasts 3 s from when the node asked. Shorter would lapse in a long pause for garbage collection. A revocation
 is answered only after 3.5 s, so that the operator's "done" is true even for a node that was cut off a moment before.
-Asking the directory whether all nodes have the change would often be quicker, but revocations are rare, and a wait
-needs no protocol.
+Before that wait, the node that was asked [checks that no group of silent nodes could renew each other's leases](bugs/revoked-key-works-across-partition.md).
 
 - A majority that renews a lapsed lease must have answered for 1.5 s. Otherwise nodes that return together vouch for each other before anyone else has answered.
 - Keys are read from the newest placement that was heard, saved or not. With the lease alone a full disk would be safe, but Prometheus's key would get 503 just when the metrics matter.
@@ -22,5 +21,5 @@ needs no protocol.
 - `TPAY_ADMIN_KEY` needs no lease, so an operator can always look at a node that is cut off.
 
 **What is left.** If the directory has its majority on the smaller side of a partition, the larger side takes it for down,
-and honours a key that is revoked there. The alternative is to stop all payments whenever the directory is down.
+and honours a key that is revoked there. The revocation then gets 504. The alternative is to stop all payments whenever the directory is down.
 While a cluster still has nodes of 0.2, which answer no ping and name no version, the lease only proves recent contact.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import pay.tessaly.base.Archive;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.RemoteReplica;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -31,7 +32,18 @@ final class Verification {
     /** The recomputed accounts take one part in this many of the heap. */
     private static final int HEAP_SHARE = 10;
 
-    private record Subject(RemoteReplica replica, String name, Snapshot snapshot) {}
+    /** A replica that doesn't answer while its seat moves is asked again, at whichever node then has the seat. */
+    private static final long MOVE_PAUSE_MS = 500;
+
+    private static final int MAX_MOVE_PAUSES = 120;
+
+    private record Seat(int replicaId, Shard.ReplicaAssignment assignment) {
+        String name() {
+            return "the replica on " + assignment.node();
+        }
+    }
+
+    private record Subject(RemoteReplica replica, Seat seat, Snapshot snapshot) {}
 
     private record Witness(String name, String hash) {}
 
@@ -47,6 +59,7 @@ final class Verification {
     private long entriesRead;
     private int replicasChecked;
     private int accounts;
+    private int movePauses;
     private boolean hasTurn;
     private boolean over;
 
@@ -76,20 +89,41 @@ final class Verification {
     private void takeSnapshot(int replicaId) {
         if (replicaId == shard.replicas()) {
             checkNext();
-            return;
+        } else {
+            takeSnapshot(replicaId, () -> takeSnapshot(replicaId + 1));
         }
-        String name = "the replica on " + shard.assignments().get(replicaId).node();
-        RemoteReplica replica = new RemoteReplica(
-                reactor.router(), shard.id(), reactor.view().placement().address(shard.id(), replicaId));
+    }
+
+    private void takeSnapshot(int replicaId, Runnable then) {
+        Placement placement = reactor.view().newest();
+        Seat seat =
+                new Seat(replicaId, placement.shard(shard.id()).assignments().get(replicaId));
+        RemoteReplica replica =
+                new RemoteReplica(reactor.router(), shard.id(), placement.address(shard.id(), replicaId));
         replica.snapshot(snapshot -> {
             if (snapshot == null) {
-                faults.add(name + " doesn't answer");
+                onSilence(seat, "doesn't answer", then);
             } else {
-                unchecked.add(new Subject(replica, name, snapshot));
+                unchecked.add(new Subject(replica, seat, snapshot));
                 headsWanted.add(JournalCheck.entriesIn(snapshot.image()));
+                later(then);
             }
-            later(() -> takeSnapshot(replicaId + 1));
         });
+    }
+
+    private void onSilence(Seat seat, String fault, Runnable then) {
+        Shard now = reactor.view().newest().shard(shard.id());
+        Shard.Move move = now.move();
+        boolean moves = !now.assignments().get(seat.replicaId).equals(seat.assignment)
+                || (move != null
+                        && move.replicaId() == seat.replicaId
+                        && move.to().equals(now.node(seat.replicaId)));
+        if (moves && movePauses++ < MAX_MOVE_PAUSES) {
+            reactor.loop().schedule(MOVE_PAUSE_MS, () -> later(() -> takeSnapshot(seat.replicaId, then)));
+        } else {
+            faults.add(seat.name() + ' ' + fault);
+            later(then);
+        }
     }
 
     private void checkNext() {
@@ -112,8 +146,7 @@ final class Verification {
         }
         subject.replica.history(from, bytes -> {
             if (bytes == null || bytes.length == 0) {
-                faults.add(subject.name + " stopped answering at byte " + from);
-                later(this::checkNext);
+                onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
             } else {
                 later(() -> read(subject, check, new Records(bytes, from)));
             }
@@ -147,11 +180,12 @@ final class Verification {
             later(() -> fetch(subject, check, Records.START));
             return;
         }
-        check.faults().forEach(fault -> faults.add(subject.name + ": " + fault));
+        check.faults().forEach(fault -> faults.add(subject.seat.name() + ": " + fault));
         check.heads().forEach((entries, hash) -> {
-            Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.name, hash));
+            Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.seat.name(), hash));
             if (!first.hash.equals(hash)) {
-                faults.add(subject.name + " differs from " + first.name + " in the first " + entries + " entries");
+                faults.add(
+                        subject.seat.name() + " differs from " + first.name + " in the first " + entries + " entries");
             }
             if (entries >= head.entries()) {
                 head = new Head(entries, hash);

@@ -18,8 +18,12 @@ final class Hosts {
     private final NavigableSet<Member> emptiestFirst;
     private final long zones;
 
+    /** Empty unless one of these nodes is in it. */
+    private final String leaderZone;
+
     /** @param others the replicas of other kinds, which only break ties */
-    Hosts(List<Member> hosts, Tally others) {
+    Hosts(List<Member> hosts, Tally others, String leaderZone) {
+        this.leaderZone = hosts.stream().anyMatch(host -> host.zone().equals(leaderZone)) ? leaderZone : "";
         emptiestFirst = new TreeSet<>(Comparator.comparingDouble(ofKind::costOfOneMore)
                 .thenComparingDouble(others::costOfOneMore)
                 .thenComparing(Member::name));
@@ -29,7 +33,7 @@ final class Hosts {
     }
 
     /** These nodes, with the replicas that they have. One that is moving counts at its destination. */
-    static Hosts of(List<Shard> shards, String kind, List<Member> able) {
+    static Hosts of(List<Shard> shards, String kind, List<Member> able, String leaderZone) {
         Tally others = new Tally();
         Tally own = new Tally();
         for (Shard shard : shards) {
@@ -37,7 +41,7 @@ final class Hosts {
                 (shard.kind().equals(kind) ? own : others).add(shard.destination(replicaId), 1);
             }
         }
-        Hosts hosts = new Hosts(able, others);
+        Hosts hosts = new Hosts(able, others, leaderZone);
         able.forEach(node -> hosts.count(node.name(), own.of(node.name())));
         return hosts;
     }
@@ -51,10 +55,10 @@ final class Hosts {
         }
     }
 
-    /** The node that should join these replicas: in the zone that has fewest of them, and then the emptiest. */
+    /** The node that should join these replicas: in the leaders' zone if that has none, or else in the zone that has fewest, and then the emptiest. */
     @Nullable
     Member best(List<Member> peers, Predicate<Member> allowed) {
-        long leastPossible = peers.size() / Math.max(1, zones);
+        long leastPossible = leastCrowding(peers);
         Member best = null;
         for (Member host : emptiestFirst) {
             if (!peers.contains(host) && allowed.test(host)) {
@@ -71,7 +75,7 @@ final class Hosts {
 
     /** Whether some node might be a better place than this one for a replica with these peers. It is cheap. */
     boolean mayImproveOn(Member from, List<Member> peers) {
-        return crowding(from, peers) > peers.size() / Math.max(1, zones)
+        return crowding(from, peers) > leastCrowding(peers)
                 || (!emptiestFirst.isEmpty() && evensOut(from, emptiestFirst.getFirst()));
     }
 
@@ -88,7 +92,19 @@ final class Hosts {
         return ofKind.costOfOneMore(to) < ofKind.gainOfOneLess(from);
     }
 
-    private static long crowding(Member host, List<Member> peers) {
+    private long leastCrowding(List<Member> peers) {
+        return lacksLeaderZone(peers) ? -1 : peers.size() / Math.max(1, zones);
+    }
+
+    private boolean lacksLeaderZone(List<Member> peers) {
+        return !leaderZone.isEmpty()
+                && peers.stream().noneMatch(peer -> peer.zone().equals(leaderZone));
+    }
+
+    private long crowding(Member host, List<Member> peers) {
+        if (host.zone().equals(leaderZone) && lacksLeaderZone(peers)) {
+            return -1;
+        }
         long inZone = 0;
         for (Member peer : peers) {
             inZone += peer.zone().equals(host.zone()) ? 1 : 0;

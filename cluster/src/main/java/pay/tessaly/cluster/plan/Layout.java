@@ -25,7 +25,7 @@ public final class Layout {
     /** At least as many members as replicas must have the role. */
     public void add(String kind, int count, int replicas) {
         Hosts hosts = new Hosts(
-                members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier);
+                members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier, "");
         List<Shard> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             added.add(shard(shards.size() + index, kind, index, replicas, hosts));

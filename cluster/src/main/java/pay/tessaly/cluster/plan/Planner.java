@@ -103,7 +103,8 @@ public final class Planner {
         return Hosts.of(
                 shards,
                 kind,
-                placement.members().stream().filter(node -> mayTake(node, kind)).toList());
+                placement.members().stream().filter(node -> mayTake(node, kind)).toList(),
+                leaderZone);
     }
 
     private void consider(Shard shard, Reason reason) {

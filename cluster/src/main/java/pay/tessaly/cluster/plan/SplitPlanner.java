@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -89,7 +90,8 @@ public final class SplitPlanner {
         int shallowest = own.stream().mapToInt(this::depth).min().orElseThrow();
         List<Member> well =
                 able.stream().filter(node -> !health.isImpaired(node.name())).toList();
-        Hosts hosts = Hosts.of(shards, kind.name, well.size() >= own.getFirst().replicas() ? well : able);
+        Hosts hosts = Hosts.of(
+                shards, kind.name, well.size() >= own.getFirst().replicas() ? well : able, LeaderZone.of(placement));
         List<Shard> parents = own.stream()
                 .filter(each -> depth(each) == shallowest && !busy.contains(each.id()))
                 .filter(each -> each.assignments().size() <= able.size())

@@ -220,6 +220,17 @@ class PlannerTest {
     }
 
     @Test
+    void everyShardGetsAReplicaInTheLeadersZone() {
+        Model model = new Model(nodes(0, 10, 5), 12, 12);
+        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.settle();
+
+        assertThat(model.leaders("a")).containsOnlyKeys("n1", "n6");
+        assertThat(model.leaders("b")).containsOnlyKeys("n1", "n6");
+        assertThat(model.placement.shards()).allMatch(shard -> model.zones(shard) == 3);
+    }
+
+    @Test
     void aNodeInTheLeadersZoneCanBeDrainedAndItsZoneLost() {
         Model model = new Model(nodes(0, 6, 3), 12, 12);
         model.placement = model.placement.configured(LeaderZone.SETTING, "z1");

@@ -1,0 +1,15 @@
+# minority-clock-releases-funds
+
+**Found by** a model-run test of the core.
+
+**How it showed.** Two clocks of five were 30 days ahead, and two other nodes froze for 6 s. Pending funds were released and paid out, and holds were voided. Four wrong clocks of nine did the same with no other fault.
+
+**Cause.** A node counted the clocks that had answered, from a sample of six peers. Silence shrank the majority, and a sample can hold a minority's every member. At a cold start, two wrong clocks waited 1.5 s, and then passed their guess to the others as checked.
+
+**Fix.** `ClusterClock` counts against all members. The sample is enough only while no clock in it disagrees; otherwise `ClockPoller` asks the other members, 32 at a time. With no majority the offset stays, small steps included. A starting node prefers a running peer's time to any raw clocks. A minority waits for 60 s, and then only guesses: it tells no peer of that time, and drops it for a better one. The directory dates nothing, so after 4 s it may start without a checked clock, which nodes at new addresses need to find each other.
+
+**Cost.** Up to 64 more pings a second from each node that sees a clock disagree. A cold start beside a dead node takes a second longer. One with under half of the members, or with no majority of clocks, serves nothing for 60 s.
+
+**Test.** `ClusterClockTest`, and the suite `wrong-clocks` with its planted bugs. At first the directory didn't wait at all, and `node-health` caught it leading with an unchecked clock.
+
+**What is left.** A minority that starts alone, and whose clocks are all wrong, goes by them after 60 s. It must start some time, or the dead could never be replaced. In a cluster of 15 or more, a starting node whose whole sample is starting too, and shares its error, believes it until a peer with the right time is heard.
