@@ -156,7 +156,11 @@ public final class StatusRoute {
                             .orElseThrow());
             Position position = positions.get(index);
             if (position != null) {
-                showPosition(position, json);
+                Sums failures = new Sums();
+                shards.stream()
+                        .flatMap(shard -> shard.failures().stream().skip(index).limit(1))
+                        .forEach(failures::add);
+                showPosition(position.plus(position.seq(), failures), json);
             }
         });
     }

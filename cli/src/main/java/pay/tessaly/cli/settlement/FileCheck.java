@@ -43,6 +43,10 @@ public final class FileCheck {
         final Map<String, Long> inFile = new TreeMap<>();
         final Map<String, Long> inLedger = new TreeMap<>();
         int rows;
+
+        /** Whether the operation's own entry is in the period. */
+        boolean isDue;
+
         long line;
         String reference = "";
         String fileType = "";
@@ -83,6 +87,7 @@ public final class FileCheck {
     public void addPosting(ClearingPosting posting) {
         if (posting.due() || byOperation.containsKey(posting.operation())) {
             Sides sides = sidesOf(posting.operation());
+            sides.isDue |= posting.due() && !posting.type().isEmpty();
             sides.ledgerType = posting.type().isEmpty() ? sides.ledgerType : posting.type();
             add(sides.inLedger, posting.currency(), posting.net());
         }
@@ -121,7 +126,10 @@ public final class FileCheck {
                     (_, row) -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net
                             ? null
                             : row);
-            if (sides != null) {
+            if (sides != null && sides.rows == 0 && !sides.isDue) {
+                // The period has only what its failure has posted, or a part of that.
+                byOperation.remove(operation);
+            } else if (sides != null) {
                 add(sides.inLedger, currency, -net);
                 // One whose saga took only the decline has no entries.
                 sides.ledgerType = sides.ledgerType.isEmpty() ? type.replace("_failure", "") : sides.ledgerType;

@@ -80,6 +80,16 @@ class FileCheckTest {
     }
 
     @Test
+    void aCaptureThatFailedBeforeThePeriodIsNotMissed() {
+        entry("capture_failed", -2);
+        entry("clawback_released", 2);
+        check.addLateFact(
+                json("{'gateway_operation': 'op', 'type': 'capture_failure', 'currency': 'USD', 'amount': 5}"));
+
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
     void anUnknownRowDiffersUntilItsBreakIsResolved() {
         row("reserve_hold", 5);
         assertThat(causes()).isEqualTo("unknown_row");

@@ -31,6 +31,7 @@ final class Book {
     volatile String address = "http://gateway.invalid";
 
     volatile boolean voidSparesChallenge;
+    volatile boolean noFailureRows;
 
     private final Object[] familyLocks;
     private final TextIndex byReference;

@@ -65,7 +65,9 @@ record LateFacts(Worker worker, Callbacks callbacks) {
                 throw Refusal.badRequest("an operation fails whole, so give no amount");
             }
             operation.failLate();
-            book().feed.addFailure(operation);
+            if (!book().noFailureRows) {
+                book().feed.addFailure(operation);
+            }
             if (operation.type() == OperationType.REFUND) {
                 book().log.get(operation.parent()).cover(-operation.amount());
             }

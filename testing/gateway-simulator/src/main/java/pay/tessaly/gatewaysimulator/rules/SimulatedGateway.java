@@ -90,6 +90,7 @@ public final class SimulatedGateway {
     public void breach(Breaches from) {
         breaches = from;
         book.voidSparesChallenge = from.voidSparesChallenge();
+        book.noFailureRows = from.noFailureRows();
     }
 
     /** The base URL under which it shows challenges to shoppers. */

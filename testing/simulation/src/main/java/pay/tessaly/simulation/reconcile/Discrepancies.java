@@ -151,8 +151,7 @@ public final class Discrepancies implements Scenario {
                 .lines()
                 .skip(1)
                 .map(line -> line.split(","))
-                .filter(row -> withUnknownRows
-                        || !(row[2].equals(OperationType.RESERVE_HOLD.label()) || row[2].endsWith("_failure")))
+                .filter(row -> withUnknownRows || !row[2].equals(OperationType.RESERVE_HOLD.label()))
                 .collect(Collectors.toMap(
                         row -> row[5],
                         row -> Long.parseLong(row[6]) * LateFacts.sign(row[2]),
