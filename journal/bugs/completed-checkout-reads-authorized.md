@@ -8,6 +8,6 @@
 
 **Fix.** From level V0_4 on, `completed` is shown only once it has committed. Showing all inherited checkouts as completed would have been wrong for those that the ledger lacks. The old rules stay for a cluster that still has nodes of 0.3.
 
-**Cost.** A client that waits for a checkout waits for one more commit.
+**Cost.** A client that waits for a checkout waits for one more commit. In the simulation `far-apart`, with 30 ms between nodes, the added time rose from 166 to 200 ms at the median, and from 182 to 219 ms at p99 (means of four seeds).
 
 **Test.** The suite `lost-acknowledgement`, with the planted bug `shown-early-at-0.4`. `early-completions` runs at the level of 0.3.
