@@ -9,4 +9,4 @@ plant no-last-read waiting-crowd leader/CheckoutExpiry 'shoppers.lookLast(idle.k
 plant shopper-time-counts waiting-crowd checkout/Checkout '!order.manualCapture() || captureAsked' false
 plant shopper-never-asked waiting-crowd leader/CheckoutExpiry 'shoppers.lookAt(idle.key());' ''
 plant waiting-call-inherited challenges checkout/CheckoutSteps '!step.isOpen() || challenge != null' '!step.isOpen()'
-plant restored-pass-voided restored-challenges engine/recovery/Recovery 'return checkout.phase().isUndecided();' 'return checkout.phase().isUndecided() && !checkout.awaitsShopper();'
+plant restored-pass-voided restored-challenges checkout/Restoration 'return !checkout.isFinal() &&' 'return !checkout.awaitsShopper() && !checkout.isFinal() &&'

@@ -10,9 +10,3 @@ plant leg-and-whole legs checkout/Orchestrator 'action != CheckoutCommand.Action
 plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'order.legs().get(leg)'
 plant leg-booked-twice legs reconcile/Booked 'legs == null || !legs.state(leg).hasEnded()' true
 plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'
-plant leg-void-undoes restored-legs recovery/Recovery '!result.reason().equals(PerLeg.LEGS_ENDED)' true
-plant leg-terms-forgotten restored-legs recovery/Recovery 'LegTerms.ofLabel(result.reason())' null
-plant leg-cancel-unsearched restored-legs recovery/Recovery 'checkout.awaitsCallOn(seller) &&' 'false &&'
-plant whole-over-legs restored-legs recovery/Recovery ': isLookingForLegs(checkout)' ': false'
-plant whole-before-proof restored-legs recovery/Recovery 'absentForGood && result.isFinal()) {' 'true) {'
-plant leg-proves-others restored-legs recovery/Recovery 'if (!capture.isPerLeg())' 'if (true)'

@@ -14,7 +14,7 @@ export const creditTo = (entry, account) =>
   entry.postings.reduce((net, each) => net + (each.account === account ? each.credit - each.debit : 0), 0);
 
 /** Entries that no request of a client causes. */
-const UNASKED = /^(break_|chargeback|clawback_|capture_failed|refund_returned|gateway_fee|transfer_)/;
+const UNASKED = /^(break_|rounding_|chargeback|clawback_|capture_failed|refund_returned|gateway_fee|transfer_)/;
 
 /** @param {Call[]} calls */
 const firstDone = (calls) => Math.min(...calls.map(({ done }) => done));
@@ -109,20 +109,13 @@ export class Facts {
     );
   }
 
-  /** Whether this refund or payout came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
-  wasNeverMade({ path, sent, done }) {
+  /** Whether this request came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
+  wasNeverMade({ verb, path, sent, done }) {
     const { lost, resumed } = this.evidence;
-    const made = this.operationsOf(path).some(({ status, created }) => status !== "declined" && created < done);
-    return lost && done > lost.to && sent < (resumed?.to ?? Infinity) && /\/(refunds|payouts)\//.test(path) && !made;
-  }
-
-  /** Whether a restore forgot something that this resource did at the gateway, and a break says so. @param {string} path */
-  isOwnedUpTo(path) {
-    const { lost } = this.evidence;
-    return this.operationsOf(path).some(
-      ({ id, decided }) =>
-        lost && decided > lost.from && this.breaksOf(id).some((each) => each.resolution !== "matched"),
+    const made = this.operationsOf(path).some(
+      ({ type, created }) => created < done && (verb === "put" || type === "capture"),
     );
+    return lost && done > lost.to && sent < (resumed?.to ?? Infinity) && !made;
   }
 }
 

@@ -1,15 +1,12 @@
 // A backup under load, the loss of the cluster, and the manual's steps from `restore` to `recover --finish`.
-import { SETTLE_MS, group, isFinal, isOk, isRefusal, now, request, sleep, sum, until } from "./tools.mjs";
+import { SETTLE_MS, isFinal, isOk, isRefusal, now, request, sleep, sum, until } from "./tools.mjs";
 import { HEALTHY, LONGEST_HOLD_MS } from "./weather.mjs";
 import { ASKED_TYPES } from "./witnesses.mjs";
 
 /** @import { Stage } from "./stage.mjs" */
 
-/**
- * By the manual, a hold's cancel or capture gets 503 until 65 s after its shard's last change of leader, and its 60 s
- * start once it is accepted. The rest is for the leaders to go back to the killed node, and for the client's pause.
- */
-const HOLD_LOOK_UP_MS = 85_000;
+/** The manual's one wait of 65 s after the promotion, and then the usual minute. */
+const ANSWERED_MS = 65_000 + SETTLE_MS;
 
 /** @param {Stage} stage */
 async function gatewayWrites({ rig }) {
@@ -26,16 +23,6 @@ async function expectPayoutRefused({ traffic }, id) {
   const path = `/v1/sellers/${seller}/payouts/${id}`;
   traffic.intents.push({ type: "payout", path, body, seller });
   if (!isRefusal(await traffic.call("put", path, body))) throw new Error("a payout wasn't refused");
-}
-
-/** @param {Stage} stage @param {string} path @param {number} deadline */
-async function holdEndsBy({ rig }, path, deadline) {
-  let checkout = await rig.api("GET", path);
-  while (!isFinal(checkout) && now() < deadline) {
-    await sleep(500);
-    checkout = await rig.api("GET", path);
-  }
-  return checkout.capture === "manual" && isFinal(checkout) && Date.parse(checkout.finished_at) <= deadline;
 }
 
 /** @param {Stage} stage */
@@ -64,8 +51,9 @@ export async function restore(stage) {
     script.lost = { from, to: now() };
   });
   const again = stage.unsettledAt(from);
+  const writesAtLoss = await gatewayWrites(stage);
   await step("until `tpay promote`, the copy refuses work, and calls neither the gateway nor the webhook", async () => {
-    const [writes, delivered] = [await gatewayWrites(stage), deliveries.length];
+    const delivered = deliveries.length;
     rig.names().forEach((name) => rig.start(name));
     await rig.whole();
     await rig.api("PUT", "/v1/gateway/webhook-secret", { secret: rig.env.TPAY_WEBHOOK_SECRET });
@@ -74,7 +62,11 @@ export async function restore(stage) {
     await expectPayoutRefused(stage, "in-standby");
     await sleep(3000);
     const taken = traffic.calls.find((call) => call.verb === "put" && call.sent > (script.lost?.to ?? 0) && isOk(call));
-    const made = { writes: (await gatewayWrites(stage)) - writes, deliveries: deliveries.length - delivered, taken };
+    const made = {
+      writes: (await gatewayWrites(stage)) - writesAtLoss,
+      deliveries: deliveries.length - delivered,
+      taken,
+    };
     if (made.writes > 0 || made.deliveries > 0 || taken) throw new Error(JSON.stringify(made));
   });
   await step("a cursor from the lost history is refused", async () => {
@@ -102,43 +94,44 @@ export async function restore(stage) {
     await rig.whole();
     await expectPayoutRefused(stage, "too-early");
   });
-  await step(
-    "clients send again what was open at the backup or came later, and its checkouts end in time",
-    async () => {
-      const start = now();
-      const { answered } = await traffic.resend(again);
-      await rig.gateway("PUT", "/sim/weather", HEALTHY);
-      const deadline = now() + SETTLE_MS;
-      await Promise.all([answered, sleep(start + HOLD_LOOK_UP_MS - now())]);
-      const callsOn = group(
-        traffic.calls.filter(({ sent }) => sent > start),
-        ({ path }) => path,
-      );
-      const late = [];
-      for (const { type, path } of again) {
-        const calls = callsOn(path);
-        if (type !== "checkout" || calls.some((call) => isOk(call) && isFinal(call.answer) && call.done < deadline))
-          continue;
-        const endings = calls.filter(({ verb }) => verb === "cancel" || verb === "capture");
-        const heldUp = endings.some(({ status }) => status === 503);
-        const ending = endings.find(isOk);
-        const isExcused = heldUp && ending && ending.done <= start + HOLD_LOOK_UP_MS;
-        if (!isExcused || !(await holdEndsBy(stage, path, ending.done + SETTLE_MS))) late.push(path);
-      }
-      if (late.length > 0)
-        throw new Error(`${late.length} checkouts weren't final: ${JSON.stringify(late.slice(0, 3))}`);
-    },
-  );
-  await step("`tpay recover` books the rest, resumes and finishes", async () => {
+  await step("clients send again what was open at the backup or came later, and all of it is answered", async () => {
+    const { answered } = await traffic.resend(again);
+    await rig.gateway("PUT", "/sim/weather", HEALTHY);
+    const late = new AbortController();
+    const timeUp = sleep(ANSWERED_MS, "late", { signal: late.signal }).catch(() => {});
+    const outcome = await Promise.race([answered, timeUp]);
+    late.abort();
+    if (outcome === "late") throw new Error("some requests got no definite answer");
+  });
+  await step("`tpay recover` books the rest, and only its resume lets a call to the gateway out", async () => {
     await rig.tpay("recover");
     const failing = (await rig.api("GET", "/v1/restore")).unsent.filter(() => dice.chance(50));
     const ended = failing.map((/** @type {{id: string}} */ { id }) => id);
     if (ended.length > 0) await rig.tpay("recover", "--fail", ...ended);
     script.ended = ended;
+    const writes = (await gatewayWrites(stage)) - writesAtLoss;
     const from = now();
     await rig.tpay("recover", "--resume", "--send-unsent");
     script.resumed = { from, to: now() + 1000 };
-    await sleep(3000);
+    await sleep(1000);
+    traffic.resumed.abort();
+    if (writes > 0) throw new Error(`the gateway got ${writes} calls before the resume`);
+  });
+  await step("every checkout that was saved is final within 60 s of the resume", async () => {
+    const deadline = (script.resumed?.from ?? 0) + SETTLE_MS;
+    const saved = new Set(
+      traffic.calls.filter((call) => call.sent > (script.lost?.to ?? 0) && isOk(call)).map(({ path }) => path),
+    );
+    const open = () => {
+      const ended = traffic.calls.filter(
+        (call) => call.sent > (script.lost?.to ?? 0) && call.done < deadline && isOk(call) && isFinal(call.answer),
+      );
+      const final = new Set(ended.map(({ path }) => path));
+      return again.filter(({ type, path }) => type === "checkout" && saved.has(path) && !final.has(path));
+    };
+    while (open().length > 0 && now() < deadline) await sleep(1000);
+    const late = open().map(({ path }) => path);
     await rig.tpay("recover", "--finish");
+    if (late.length > 0) throw new Error(`${late.length} checkouts weren't final: ${JSON.stringify(late.slice(0, 3))}`);
   });
 }

@@ -1,4 +1,4 @@
-import { setMaxListeners } from "node:events";
+import { once, setMaxListeners } from "node:events";
 import { deferFunds, meetChallenge, rush, shipLegByLeg } from "./marketplace.mjs";
 import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.mjs";
 
@@ -36,6 +36,8 @@ export class Traffic {
   optsIn = false;
   /** At a gateway's limit, a pass that nobody reports is not promised to be found in time. */
   alwaysResumes = false;
+  /** After a restore, a shop that still wants a capture asks again once it is told of the resume. */
+  resumed = new AbortController();
   #rushed = 0;
   #shipping = new AbortController();
 
@@ -105,26 +107,30 @@ export class Traffic {
    * @param {Intent[]} intents @returns {Promise<{answered: Promise<unknown>}>} once the last client has begun
    */
   async resend(intents) {
+    setMaxListeners(0, this.resumed.signal);
     const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
-    /** A refund waits for its checkout. @type {Map<string | undefined, Promise<void>>} */
+    /** A refund waits for the answers about its checkout. @type {Map<string | undefined, Promise<unknown>>} */
     const resent = new Map();
-    const puts = [];
     const start = now();
     for (const [index, { path, body, of }] of intents.entries()) {
-      const put = Promise.resolve(resent.get(of)).then(() => this.insist("put", path, body));
-      puts.push(put);
-      const again = async () => {
-        if (!isOk(await put)) return;
-        if (cancelled.has(path)) await this.insist("cancel", path);
-        else if (body?.capture === "manual") await this.insist("capture", path);
-        await this.follow(path, new Dice(path));
+      const ending = cancelled.has(path) ? "cancel" : body?.capture === "manual" ? "capture" : undefined;
+      const answered = Promise.resolve(resent.get(of)).then(async () => {
+        const put = await this.insist("put", path, body);
+        return { put, end: isOk(put) && ending ? await this.insist(ending, path) : undefined };
+      });
+      resent.set(path, answered);
+      const goOn = async () => {
+        const { put, end } = await answered;
+        if (end?.answer.code === "never_made") {
+          if (!this.resumed.signal.aborted) await once(this.resumed.signal, "abort");
+          await this.insist("capture", path);
+        }
+        if (isOk(put)) await this.follow(path, new Dice(path));
       };
-      const client = again();
-      resent.set(path, client);
-      this.spawn(client);
+      this.spawn(goOn());
       while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
     }
-    return { answered: Promise.all(puts) };
+    return { answered: Promise.all(resent.values()) };
   }
 
   /** @param {Verb} verb @param {string} path @param {Body} [body] @param {string} [seller] of the leg @returns {Promise<Call>} */

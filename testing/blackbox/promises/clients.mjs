@@ -136,9 +136,9 @@ export const CLIENT_PROMISES = [
     }),
   },
   {
-    name: "A transfer that gets `already_paid` or `never_made` is neither saved nor booked",
+    name: "A payment that gets `already_paid` or `never_made` is neither saved nor booked",
     check(facts, expect) {
-      for (const { path } of facts.calls.filter(isTurnedAway)) {
+      for (const { path } of facts.calls.filter((call) => call.verb === "put" && isTurnedAway(call))) {
         const since = facts.evidence.lost?.to ?? 0;
         const puts = facts.callsOn(path).filter(({ verb, sent }) => verb === "put" && sent >= since);
         // Another copy may have come when the balance covered it.
@@ -162,7 +162,7 @@ export const CLIENT_PROMISES = [
         else if (isUnknown(call)) expect(answer.retriable && answer.code === "outcome_unknown", call);
         else if (verb === "put" && answer.code === "already_paid")
           expect(status === 409 && facts.namesItsLostPayout(call), call);
-        else if (verb === "put" && answer.code === "never_made")
+        else if ((verb === "put" || verb === "capture") && answer.code === "never_made")
           expect(status === 409 && facts.wasNeverMade(call), call);
         else if (verb === "clash") expect(status === 409 && answer.code === "id_reused", call);
         else if (verb === "get") expect(status === 200 || status === 404, call);
@@ -182,7 +182,8 @@ export const CLIENT_PROMISES = [
         const final = evidence.finals[call.path]?.status;
         if (call.verb === "cancel" && isOk(call)) expect(isUndone(call) && final === "compensated", call, final);
         if (call.verb === "cancel" && call.status === 409) expect(final === "completed", call, final);
-        if (call.verb === "capture" && call.status === 409) expect(final === "compensated", call, final);
+        if (call.verb === "capture" && call.status === 409 && !isTurnedAway(call))
+          expect(final === "compensated", call, final);
       }
     },
     spoil: ({ evidence }) => ({

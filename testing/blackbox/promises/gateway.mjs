@@ -77,8 +77,7 @@ export const GATEWAY_PROMISES = [
   {
     name: "2 A final status is what happened at the gateway",
     check(facts, expect) {
-      const judged = facts.saved.filter(({ path, type }) => type === "payout" || !facts.isOwnedUpTo(path));
-      for (const { path, type, final } of judged) {
+      for (const { path, type, final } of facts.saved) {
         const moves = facts.moved(path, type);
         const isTrue =
           type === "checkout"
@@ -126,7 +125,11 @@ export const GATEWAY_PROMISES = [
   },
   {
     name: "Each planted break is found once with its cause, and no false one",
-    check({ evidence: { planted, breaks, operations, lost }, breaksOf }, expect) {
+    check(facts, expect) {
+      const {
+        evidence: { planted, breaks, operations, lost },
+        breaksOf,
+      } = facts;
       for (const { kind, operation } of planted) {
         const found = breaksOf(operation).filter(({ cause }) => !cause.endsWith("_refunded"));
         expect(
@@ -147,16 +150,18 @@ export const GATEWAY_PROMISES = [
           found.cause === "unknown_row"
             ? operation?.type === "reserve_hold"
             : planted.some((each) => each.operation === found.gateway_operation) ||
-              (lost && (operation?.decided ?? 0) > lost.from);
+              (lost && (operation?.decided ?? 0) > lost.from) ||
+              // A checkout that was open in the backup has its rows as breaks until it has been looked up.
+              (lost && found.resolution === "matched" && facts.heard(pathOf(operation ?? {})) > lost.from);
         expect(isTrue, found, operation);
       }
     },
     spoil: ({ evidence }) => ({ breaks: tamper(evidence.breaks, ({ cause }) => cause === "wrong_amount") }),
   },
   {
-    name: "A restored cluster sends no refund or payout until it is resumed",
+    name: "A restored cluster asks nothing of the gateway until it is resumed",
     check({ evidence: { lost, resumed, operations } }, expect) {
-      for (const each of operations.filter(({ payout, refund }) => lost && (payout || refund))) {
+      for (const each of lost ? operations : []) {
         if (!isLateFact(each))
           expect(each.created < (lost?.to ?? 0) || each.created > (resumed?.from ?? Infinity), each);
       }

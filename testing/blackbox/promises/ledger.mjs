@@ -131,7 +131,7 @@ export const LEDGER_PROMISES = [
   {
     name: "3 Each outcome has exactly its documented entries",
     check(facts, expect) {
-      for (const resource of facts.saved.filter(({ path, type }) => type !== "checkout" || !facts.isOwnedUpTo(path))) {
+      for (const resource of facts.saved) {
         const [due, posted] = [entriesDue(facts, resource).sort(), facts.entriesOf(resource.path).map(describe).sort()];
         expect(isDeepStrictEqual(due, posted), resource.path, due, posted);
       }

@@ -66,7 +66,7 @@ public final class Problem extends RuntimeException {
         return new Problem(504, "outcome_unknown", "the request may have been saved; send it again");
     }
 
-    static Problem of(Verdict verdict) {
+    public static Problem of(Verdict verdict) {
         return switch (verdict) {
             case NOT_FOUND -> notFound("there is no such resource");
             case ID_REUSED -> new Problem(409, "id_reused", "this id was used for a different request");
@@ -98,6 +98,16 @@ public final class Problem extends RuntimeException {
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
+            case NEVER_MADE ->
+                new Problem(
+                        409,
+                        "never_made",
+                        "the gateway didn't make this before the restore, and new ones wait for `tpay recover --resume`");
+            case NOT_SHOWN ->
+                new Problem(
+                        409,
+                        "not_shown",
+                        "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case OK, WOULD_FAIL -> throw new IllegalArgumentException("not a problem");
         };

@@ -89,7 +89,9 @@ class BackupIT {
                             .detail())
                     .contains("tpay promote");
             assertThat(tpay(1, "recover", url)).contains("tpay promote");
-            assertThat(tpay(0, "promote", url)).contains("takes checkouts");
+            assertThat(tpay(0, "promote", url)).contains("makes no new payment");
+            assertThat(tpay(1, "recover", "--fail", "s-0/unknown", "--resume", url))
+                    .contains("s-0/unknown is no unsent");
             assertThat(tpay(1, "resume", "payouts", url)).contains("tpay recover");
             assertThat(tpay(0, "recover", url)).contains("1 lost payouts", "still paused");
             List<String> named = column(admin, "/v1/reconciliation/breaks?limit=1000&status=all", "breaks", _ -> true);

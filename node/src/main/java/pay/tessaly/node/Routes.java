@@ -29,7 +29,7 @@ import pay.tessaly.api.payments.CallbackRoute;
 import pay.tessaly.api.payments.FullRefundCall;
 import pay.tessaly.api.payments.LegRoutes;
 import pay.tessaly.api.payments.PaymentRoutes;
-import pay.tessaly.api.payments.ResentTransfers;
+import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.api.payments.SearchRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.LateFactRoute;
@@ -42,7 +42,7 @@ final class Routes {
     private Routes() {}
 
     static List<Route> of(
-            ServerConfig config, Node node, NodeMeters meters, ResentTransfers resent, List<Route> sandbox) {
+            ServerConfig config, Node node, NodeMeters meters, ResentPayments resent, List<Route> sandbox) {
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         routes.addAll(LegRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Api;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.events.EventViews;
-import pay.tessaly.api.payments.ResentTransfers;
+import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.backoffice.events.EventsExtension;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
@@ -103,7 +103,7 @@ public final class Server {
                 config,
                 node,
                 meters,
-                new ResentTransfers(reactor -> schedulerOf(reactor).gateway()),
+                new ResentPayments(reactor -> schedulerOf(reactor).gateway()),
                 sandbox);
         api = new Api(node, config.adminKey(), routes);
     }

@@ -1,15 +1,13 @@
 package pay.tessaly.api.backup;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
-import pay.tessaly.api.reconcile.OpenBreaks;
+import pay.tessaly.api.Problem;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -20,9 +18,8 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.checkout.CheckoutCommand;
-import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
@@ -37,13 +34,13 @@ import pay.tessaly.money.saga.Verdict;
 /**
  * Books the payouts, refunds and late facts that the gateway's feed has and the backup lacks, and finds the sellers whose
  * balances are too high because one can't be booked. It works from the open breaks, and can be repeated at any point.
+ * A checkout that the books lack credits no seller, and gets its losses when it is sent again.
  */
 final class LostPayments {
+    private static final int PAGE = 500;
+
     private final Exchange exchange;
     private final References references;
-
-    /** The break of each refund whose checkout the books lack, by that checkout. */
-    private final Map<String, String> orphanRefunds = new HashMap<>();
 
     private final SortedMap<String, String> overstated = new TreeMap<>();
     private int booked;
@@ -58,8 +55,24 @@ final class LostPayments {
         LostPayments lost = new LostPayments(exchange);
         Fanout.forEach(
                 ShardKinds.shards(exchange.placement()),
-                (shard, done) -> OpenBreaks.visit(exchange, shard, lost::book, done),
-                () -> lost.findSellersOfOrphans(() -> then.accept(lost)));
+                (shard, done) -> lost.bookAfter(0, shard, done),
+                () -> then.accept(lost));
+    }
+
+    private void bookAfter(int number, Shard shard, Runnable done) {
+        exchange.read(shard, new Query.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE)), answer -> {
+            List<Break> page = answer.list(Break::read);
+            Fanout.forEach(
+                    page,
+                    this::book,
+                    page.size() < PAGE ? done : () -> bookAfter(page.getLast().number(), shard, done));
+        });
+    }
+
+    void requirePosted() {
+        if (posting > 0) {
+            throw Problem.unavailable(posting + " lost payments are still being booked");
+        }
     }
 
     /** How many are in the ledger now, although their breaks have yet to close. */
@@ -79,21 +92,52 @@ final class LostPayments {
 
     private void book(Break found, Runnable done) {
         Difference difference = found.difference();
-        Movement row = difference.atGateway();
+        Movement row = difference.either();
         OperationRef ref = references.parse(difference.reference());
-        boolean lost = difference.cause() == Difference.Cause.MISSING_IN_LEDGER
-                || difference.cause() == Difference.Cause.DUPLICATE;
-        if (row == null || ref == null || !lost) {
+        if (ref == null || !difference.isLostRow() || row.type() == Movement.Type.CAPTURE) {
             done.run();
+        } else if (ref.kind() != OperationRef.Kind.PAYOUT) {
+            find(ref, ref.owner(), saved -> {
+                if (saved == null) {
+                    done.run();
+                } else {
+                    book(found, ref, Checkout.read(ref.owner(), saved), done);
+                }
+            });
         } else if (row.type().isLateFact()) {
             bookLateFact(found, row, ref, done);
-        } else if (ref.kind() == OperationRef.Kind.PAYOUT) {
-            bookPayout(found, row, ref, done);
-        } else if (ref.kind() == OperationRef.Kind.REFUND) {
-            bookRefund(found, row, ref, done);
         } else {
-            // A capture or its reversal credits no seller until its checkout is sent again, and is found then.
+            bookPayout(found, row, ref, done);
+        }
+    }
+
+    private void book(Break found, OperationRef ref, Checkout checkout, Runnable done) {
+        Movement row = found.difference().either();
+        if (row.type().isLateFact()) {
+            bookLateFact(found, row, ref, done);
+        } else if (ref.kind() == OperationRef.Kind.REFUND) {
+            write(ref, RestorationCommand.BookRefund.ofRow(ref, row.amount(), row.parent(), row.id()), saved -> {
+                Refund refund = saved == null ? null : Refund.read(Saga.key(ref.owner(), ref.part()), saved);
+                if (refund == null || !count(refund, refund.step(), row)) {
+                    overstateSellers(checkout, found);
+                }
+                done.run();
+            });
+        } else {
+            overstateSellers(checkout, found);
             done.run();
+        }
+    }
+
+    /** Those of the sold legs that the refund may be of. A break from before release 0.4 doesn't name the capture. */
+    private void overstateSellers(Checkout checkout, Break found) {
+        String capture = found.difference().either().parent();
+        for (int leg = 0; leg < checkout.order().legCount(); leg++) {
+            if (checkout.isSold(leg)
+                    && (capture.isEmpty()
+                            || capture.equals(checkout.steps().capture(leg).operation()))) {
+                overstated.putIfAbsent(checkout.order().legs().get(leg).seller(), found.id());
+            }
         }
     }
 
@@ -105,33 +149,6 @@ final class LostPayments {
                 overstated.putIfAbsent(ref.owner(), found.id());
             }
             done.run();
-        });
-    }
-
-    /** The feed doesn't say whose a refund is, so only that of a checkout with one seller can be booked from it. */
-    private void bookRefund(Break found, Movement row, OperationRef ref, Runnable done) {
-        String key = Saga.key(ref.owner(), ref.part());
-        find(ref, ref.owner(), checkout -> {
-            if (checkout == null) {
-                orphanRefunds.putIfAbsent(ref.owner(), found.id());
-                done.run();
-                return;
-            }
-            List<Order.Leg> legs = Checkout.read(ref.owner(), checkout).order().legs();
-            Consumer<@Nullable Decoder> judge = saved -> {
-                Refund refund = saved == null ? null : Refund.read(key, saved);
-                if (refund == null || !count(refund, refund.step(), row)) {
-                    legs.forEach(leg -> overstated.putIfAbsent(leg.seller(), found.id()));
-                }
-                done.run();
-            };
-            if (legs.size() == 1) {
-                var asked = new CheckoutCommand.AskRefund(
-                        ref.owner(), ref.part(), legs.getFirst().seller(), row.amount());
-                write(ref, asked.unlessItFails(), judge);
-            } else {
-                find(ref, key, judge);
-            }
         });
     }
 
@@ -160,24 +177,6 @@ final class LostPayments {
                     }
                     done.run();
                 }));
-    }
-
-    /** Such a checkout may be sent again later, without its refund. The breaks of its captures name its sellers. */
-    private void findSellersOfOrphans(Runnable then) {
-        Fanout.forEach(
-                orphanRefunds.isEmpty()
-                        ? List.<Shard>of()
-                        : exchange.placement().shards(ShardKinds.CHECKOUT),
-                (shard, done) -> OpenBreaks.visit(exchange, shard, this::noteIfOrphans, done),
-                then);
-    }
-
-    private void noteIfOrphans(Break found, Runnable done) {
-        String refund = orphanRefunds.get(found.difference().checkout());
-        if (refund != null && !found.difference().seller().isEmpty()) {
-            overstated.putIfAbsent(found.difference().seller(), refund);
-        }
-        done.run();
     }
 
     private void write(OperationRef ref, Encodable command, Consumer<@Nullable Decoder> then) {

@@ -1,33 +1,41 @@
 package pay.tessaly.api.backup;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.reconcile.Standing;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
 import pay.tessaly.engine.shard.ShardKinds;
 
-/** How far a recovery has got, over all shards. */
-record RecoveryProgress(List<RecoveryStatus> shards, Standing standing) {
-    /** The lost cluster's last request can run until this long after it has stopped. */
-    private static final long IN_FLIGHT_MS = 35_000;
-
-    /** The lag is read second, so the time between the two reads counts against having caught up. */
-    static void read(Exchange exchange, Consumer<RecoveryProgress> then) {
-        exchange.survey(
+/**
+ * How far a recovery has got, over all shards.
+ *
+ * @param isOutwaited whether a search shows all that the lost cluster asked for
+ */
+record RecoveryProgress(List<RecoveryStatus> shards, Standing standing, boolean isOutwaited) {
+    /**
+     * The lag is read second, so the time between the two reads counts against having caught up.
+     *
+     * @param afterKey where the list of unsent refunds and payouts starts
+     */
+    static void read(Exchange exchange, String afterKey, Consumer<RecoveryProgress> then) {
+        boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
+        exchange.readEach(
                 ShardKinds.shards(exchange.placement()),
-                new Query.OfRecovery(new RecoveryQuery.Status()),
+                new Query.OfRecovery(new RecoveryQuery.Status(afterKey)),
                 answers -> Standing.read(
                         exchange,
                         standing -> then.accept(new RecoveryProgress(
-                                answers.stream().map(RecoveryStatus::read).toList(), standing))));
+                                answers.stream().map(RecoveryStatus::read).toList(), standing, isOutwaited))));
     }
 
-    /** Whether all that the gateway had settled by the promotion is matched, or is a break. */
+    /** Whether all that the gateway had settled by the promotion is matched or is a break, and no checkout waits to be looked up. */
     boolean isCaughtUp() {
-        return hasJudged(0);
+        return lookingUp() == 0 && shards.stream().allMatch(shard -> standing.lagMs() < shard.sincePromotionMs());
     }
 
     /**
@@ -35,18 +43,25 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing) {
      * request again can have had its final refusal. Otherwise its next try would be taken as new.
      */
     boolean isComplete() {
-        return hasJudged(IN_FLIGHT_MS) && absenceIsProof();
+        return isOutwaited
+                && lookingUp() == 0
+                && shards.stream()
+                        .allMatch(shard -> RecoveryStatus.hasJudgedAll(standing.lagMs(), shard.sincePromotionMs()));
     }
 
-    private boolean hasJudged(long afterPromotionMs) {
-        return shards.stream().allMatch(shard -> standing.lagMs() < shard.sincePromotionMs() - afterPromotionMs);
-    }
-
-    boolean absenceIsProof() {
-        return shards.stream().allMatch(RecoveryStatus::absenceIsProof);
+    int lookingUp() {
+        return shards.stream().mapToInt(RecoveryStatus::lookingUp).sum();
     }
 
     int unsent() {
         return shards.stream().mapToInt(RecoveryStatus::unsent).sum();
+    }
+
+    List<RecoveryStatus.Unsent> listed() {
+        return shards.stream()
+                .flatMap(shard -> shard.listed().stream())
+                .sorted(Comparator.comparing(RecoveryStatus.Unsent::key))
+                .limit(RecoveryStatus.MAX_LISTED)
+                .toList();
     }
 }

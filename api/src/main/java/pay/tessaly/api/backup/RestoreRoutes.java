@@ -1,31 +1,27 @@
 package pay.tessaly.api.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.query.Query;
-import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
+import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.Intake;
-import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.finance.FinanceCommand;
-import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Saga;
 import tools.jackson.core.JsonGenerator;
 
 /** The calls that take a restored cluster through its {@link RecoveryStage}s. Each can be repeated. */
 public final class RestoreRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreRoutes.class);
-    private static final int MAX_SHOWN = 100;
 
     public static final List<Route> ALL = List.of(
             new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
@@ -40,32 +36,31 @@ public final class RestoreRoutes {
     private static void show(Exchange exchange) {
         requireRestored(exchange);
         long backupAtMs = RecoveryStage.backupAtMs(exchange.placement());
+        exchange.requireLevel(FeatureLevel.V0_4);
         RecoveryProgress.read(
                 exchange,
+                requireNonNullElse(exchange.target().parameter("after"), ""),
                 progress -> exchange.json(200, json -> {
                     writeStage(exchange, json)
                             .writeStringProperty("backup_taken_at", Json.time(backupAtMs))
                             .writeBooleanProperty("caught_up", progress.isCaughtUp())
                             .writeBooleanProperty("can_resume", progress.isComplete())
-                            .writeBooleanProperty("can_fail", progress.absenceIsProof())
+                            .writeBooleanProperty("can_fail", progress.isOutwaited())
+                            .writeNumberProperty("looking_up_count", progress.lookingUp())
                             .writeNumberProperty(
                                     "open_payout_breaks", progress.standing().openPayoutBreaks())
                             .writeNumberProperty("unsent_count", progress.unsent());
-                    List<RecoveryStatus.Unsent> shown = progress.shards().stream()
-                            .flatMap(shard -> shard.examples().stream())
-                            .limit(MAX_SHOWN)
-                            .toList();
+                    List<RecoveryStatus.Unsent> shown = progress.listed();
+                    if (shown.size() == RecoveryStatus.MAX_LISTED) {
+                        json.writeStringProperty("next", shown.getLast().key());
+                    }
                     Json.objects(
                             json,
                             "unsent",
                             shown,
                             each -> json.writeStringProperty(
                                             "type", Json.name(each.ref().kind()))
-                                    .writeStringProperty(
-                                            "id",
-                                            Saga.key(
-                                                    each.ref().owner(),
-                                                    each.ref().part()))
+                                    .writeStringProperty("id", each.key())
                                     .writeStringProperty("currency", each.currency())
                                     .writeNumberProperty("amount", each.amount()));
                 }));
@@ -88,11 +83,7 @@ public final class RestoreRoutes {
                         .writeNumberProperty("posting", lost.posting())
                         .writeNumberProperty(
                                 "overstated_count", lost.overstated().size())
-                        .writePOJOProperty(
-                                "overstated",
-                                lost.overstated().keySet().stream()
-                                        .limit(MAX_SHOWN)
-                                        .toList()));
+                        .writePOJOProperty("overstated", lost.overstated().keySet()));
     }
 
     private static void fail(Exchange exchange) {
@@ -102,15 +93,22 @@ public final class RestoreRoutes {
                 || (body.has("which") && !body.text("which").equals("all"))) {
             throw body.invalid("ids", "must list what to fail, unless which is all");
         }
-        var query = new RecoveryQuery.FailUnsent(body.has("ids") ? body.texts("ids") : List.of());
-        exchange.readEach(
-                ShardKinds.shards(exchange.placement()),
-                new Query.OfRecovery(query),
-                answers -> exchange.json(
+        List<String> keys = body.has("ids") ? body.texts("ids") : List.of();
+        if (!keys.stream().allMatch(RestoreRoutes::isKey)) {
+            throw body.invalid("ids", "must each be SELLER/ID or CHECKOUT/ID, as `tpay recover` lists them");
+        }
+        UnsentTransfers.fail(
+                exchange,
+                keys,
+                found -> exchange.json(
                         200,
                         json -> json.writeNumberProperty(
-                                "failed",
-                                answers.stream().mapToInt(Decoder::count).sum())));
+                                        "failed", found.failed().size())
+                                .writeNumberProperty("waiting", found.waiting().size())));
+    }
+
+    private static boolean isKey(String text) {
+        return Saga.hasOwner(text) && Ids.isValid(Saga.ownerOf(text)) && Ids.isValid(Saga.idOf(text));
     }
 
     /**
@@ -125,17 +123,15 @@ public final class RestoreRoutes {
             throw body.invalid("unsent", "must be send");
         }
         if (stage(exchange) != RecoveryStage.REPLAYING) {
-            LostPayments.book(exchange, lost -> holdOverstated(exchange, lost, () -> showBooked(exchange, lost)));
+            LostPayments.book(exchange, lost -> RestoreHolds.place(exchange, lost, () -> showBooked(exchange, lost)));
             return;
         }
-        RecoveryProgress.read(exchange, progress -> {
+        RecoveryProgress.read(exchange, "", progress -> {
             if (!progress.isComplete()) {
-                throw Problem.unavailable("reconciliation has yet to see all that the lost cluster did");
+                throw Problem.unavailable("the cluster has yet to see all that the lost one did");
             }
             LostPayments.book(exchange, lost -> {
-                if (lost.posting() > 0) {
-                    throw Problem.unavailable(lost.posting() + " lost payments are still being booked");
-                }
+                lost.requirePosted();
                 if (progress.unsent() > 0 && !sendsUnsent) {
                     throw new Problem(
                             409,
@@ -144,29 +140,13 @@ public final class RestoreRoutes {
                                     + " `tpay recover` lists them, and says how to fail or send them");
                 }
                 Runnable payouts = () -> lift(exchange, Intake.PAYOUTS, () -> showBooked(exchange, lost));
-                holdOverstated(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts));
+                RestoreHolds.place(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts));
             });
         });
     }
 
-    private static void holdOverstated(Exchange exchange, LostPayments lost, Runnable then) {
-        String prefix = "restore-" + Long.toString(exchange.placement().clusterId(), Character.MAX_RADIX) + '-';
-        Fanout.forEach(
-                lost.overstated().entrySet(),
-                (each, done) -> exchange.write(
-                        exchange.placement().owner(ShardKinds.LEDGER, each.getKey()),
-                        new LedgerCommand.OfFinance(new FinanceCommand.PlaceHold(
-                                each.getKey(),
-                                prefix + each.getValue(),
-                                "the balance may lack the payment in break " + each.getValue()
-                                        + ", which a restore lost",
-                                exchange.keyName())),
-                        _ -> done.run()),
-                then);
-    }
-
     private static void finish(Exchange exchange) {
-        if (stage(exchange).compareTo(RecoveryStage.SEARCHING) < 0) {
+        if (!stage(exchange).hasResumed()) {
             throw new Problem(409, "not_reconciled", "run `tpay recover --resume` first");
         }
         exchange.configure(
@@ -198,6 +178,7 @@ public final class RestoreRoutes {
         if (stage(exchange) == RecoveryStage.STANDBY) {
             throw new Problem(409, "not_promoted", "stop the original for good, and run `tpay promote` first");
         }
+        exchange.requireLevel(FeatureLevel.V0_4);
     }
 
     private static RecoveryStage stage(Exchange exchange) {

@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.backup.RestoreHolds;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
@@ -38,7 +39,8 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void release(Exchange exchange) {
-        write(exchange, new FinanceCommand.ReleaseHold(seller(exchange), id(exchange)));
+        var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange));
+        RestoreHolds.requireBooked(exchange, release.seller(), release.id(), () -> write(exchange, release));
     }
 
     private void write(Exchange exchange, FinanceCommand command) {

@@ -39,9 +39,9 @@ public final class PaymentRoutes {
 
     private PaymentRoutes() {}
 
-    public static List<Route> all(ResentTransfers resent) {
+    public static List<Route> all(ResentPayments resent) {
         return List.of(
-                new Route("PUT", CHECKOUT, Access.CHECKOUT, PaymentRoutes::submit),
+                new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent)),
                 new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout),
                 new Route(
                         "POST",
@@ -73,7 +73,7 @@ public final class PaymentRoutes {
         (leg == null ? checkout(exchange) : LegRoutes.about(exchange, Valid.id("leg", leg))).read();
     }
 
-    private static void submit(Exchange exchange) {
+    private static void submit(Exchange exchange, ResentPayments resent) {
         SagaCall<Checkout> call = checkout(exchange);
         call.requireRoom();
         Fields body = exchange.body(ORDER_FIELDS);
@@ -91,7 +91,7 @@ public final class PaymentRoutes {
                     Notes.requireNoCardNumber(order.metadata());
                 },
                 saved -> saved.order().meansSameAs(order),
-                () -> call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order)));
+                () -> call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order), resent));
     }
 
     private static Order order(Exchange exchange, Fields body) {
@@ -137,7 +137,7 @@ public final class PaymentRoutes {
         call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
     }
 
-    private static void askRefund(Exchange exchange, ResentTransfers resent) {
+    private static void askRefund(Exchange exchange, ResentPayments resent) {
         SagaCall<Refund> call = refund(exchange);
         Fields body = exchange.body(Set.of("seller", "amount", "refund_reason", "metadata"));
         var asked = new CheckoutCommand.AskRefund(
@@ -152,7 +152,7 @@ public final class PaymentRoutes {
                 () -> call.write(asked, resent));
     }
 
-    private static void payOut(Exchange exchange, ResentTransfers resent) {
+    private static void payOut(Exchange exchange, ResentPayments resent) {
         SagaCall<Payout> call = payout(exchange);
         Fields body = exchange.body(Set.of("currency", "amount"));
         call.write(

@@ -16,6 +16,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Transfer;
@@ -115,7 +116,12 @@ final class SagaCall<S extends Saga> {
         trace();
     }
 
-    void write(Transfer transfer, ResentTransfers resent) {
+    void write(CheckoutCommand.Submit submit, ResentPayments resent) {
+        resent.write(exchange, shard, submit, this::onSaga);
+        trace();
+    }
+
+    void write(Transfer transfer, ResentPayments resent) {
         resent.write(exchange, shard, transfer, this::onSaga);
         trace();
     }

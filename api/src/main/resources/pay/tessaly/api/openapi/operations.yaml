@@ -140,6 +140,8 @@ calls:
     operationId: getRestore
     summary: How far a restored cluster has caught up with the gateway
     description: Any other cluster answers 404.
+    parameters:
+      - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
     answers: {200: Restore}
   POST /v1/restore/promote:
     operationId: promote
@@ -152,12 +154,13 @@ calls:
   POST /v1/restore/fail:
     operationId: failUnsent
     summary: Fail open refunds and payouts that the gateway is proved not to have
+    description: Repeat it until none is waiting. If an id is neither unsent nor failed already, it gets 409 `not_unsent` and fails nothing.
     body: UnsentToFail
     answers: {200: UnsentFailed}
   POST /v1/restore/resume:
     operationId: resumeAfterRestore
-    summary: Hold the sellers whose balances may be too high, and resume refunds and payouts
-    description: Only once clients have sent all their refunds and payouts again.
+    summary: Hold the sellers whose balances may be too high, and resume payments
+    description: Only once clients have sent all their requests again.
     body: Resumption
     answers: {200: LostPayments}
   DELETE /v1/restore:
@@ -354,7 +357,7 @@ schemas:
       data: {type: string, contentEncoding: base64}
   Restore:
     type: object
-    required: [stage, backup_taken_at, caught_up, can_resume, can_fail, open_payout_breaks, unsent_count, unsent]
+    required: [stage, backup_taken_at, caught_up, can_resume, can_fail, looking_up_count, open_payout_breaks, unsent_count, unsent]
     properties:
       backup_taken_at: {$ref: Time}
       caught_up: {type: boolean}
@@ -362,9 +365,11 @@ schemas:
       stage: {$ref: RecoveryStage}
       can_resume: {type: boolean}
       can_fail: {type: boolean}
+      looking_up_count: {type: integer, minimum: 0, description: Checkouts whose record at the gateway has yet to be read.}
+      next: {type: string, description: 'If more may be unsent, the `after` of the next page.'}
       unsent_count: {$ref: Count}
       unsent:
-        description: The first 100 open refunds and payouts that the gateway doesn't show.
+        description: Up to 100 open refunds and payouts that the gateway doesn't show.
         type: array
         items:
           type: object
@@ -388,7 +393,7 @@ schemas:
       booked: {$ref: Count}
       posting: {$ref: Count}
       overstated_count: {$ref: Count}
-      overstated: {type: array, description: The first 100 sellers whose balances may be too high., items: {$ref: Id}}
+      overstated: {type: array, description: The sellers whose balances may be too high., items: {$ref: Id}}
   UnsentToFail:
     type: object
     properties:
@@ -396,9 +401,10 @@ schemas:
       which: {type: string, enum: [all]}
   UnsentFailed:
     type: object
-    required: [failed]
+    required: [failed, waiting]
     properties:
-      failed: {$ref: Count}
+      failed: {type: integer, minimum: 0, description: How many of the listed ids have failed.}
+      waiting: {type: integer, minimum: 0, description: How many are still open.}
   Resumption:
     type: object
     properties:

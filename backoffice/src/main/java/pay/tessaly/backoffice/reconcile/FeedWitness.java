@@ -5,11 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
+import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.saga.OperationRef;
 
 /** Shows a leader's calls in doubt the rows that wait in its {@link Matching}. They are indexed only while some call asks. */
@@ -23,10 +25,19 @@ final class FeedWitness implements ShardFeed.Reader {
     private final Matching matching;
     private final List<Settlements> feeds;
     private final References references;
+    private final Breaks breaks;
+    private final LongSupplier judgedUpToMs;
     private @Nullable Map<String, List<Settlements.Row>> byOwner;
     private long droppedMs = Matching.NEVER;
 
-    FeedWitness(Matching matching, List<Settlements> feeds, References references) {
+    FeedWitness(
+            Matching matching,
+            List<Settlements> feeds,
+            References references,
+            Breaks breaks,
+            LongSupplier judgedUpToMs) {
+        this.breaks = breaks;
+        this.judgedUpToMs = judgedUpToMs;
         this.matching = matching;
         this.feeds = feeds;
         this.references = references;
@@ -58,6 +69,16 @@ final class FeedWitness implements ShardFeed.Reader {
             byOwner = index;
         }
         return byOwner.getOrDefault(owner, List.of()).stream().distinct().toList();
+    }
+
+    @Override
+    public Breaks breaks() {
+        return breaks;
+    }
+
+    @Override
+    public long judgedUpToMs() {
+        return judgedUpToMs.getAsLong();
     }
 
     @Override

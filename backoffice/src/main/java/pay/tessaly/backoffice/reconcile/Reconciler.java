@@ -77,7 +77,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         failures = new FailureTotals(state, extension.feeds().size());
         matching = new Matching(
                 extension.archive(), state, references, extension.feeds().size(), this::propose, startedMs);
-        witness = new FeedWitness(matching, extension.feeds(), references);
+        witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
         stopWitnessing = extension.shardFeed().attach(witness);
         stopMeasuring = extension.meters().watch(this::measure);
         for (int gateway = 0; gateway < extension.feeds().size(); gateway++) {
@@ -243,6 +243,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     public @Nullable Answer screen(Decoder command) {
         return switch (ReconcileCommand.read(command)) {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
+            case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -42,10 +44,13 @@ public final class Backup {
         }
     }
 
-    private final AdminClient node;
+    private final List<AdminClient> nodes;
 
-    public Backup(AdminClient node) {
-        this.node = node;
+    /** The node in use. Any node serves any call, so the next takes over when one fails. */
+    private final AtomicInteger inUse = new AtomicInteger();
+
+    public Backup(List<AdminClient> nodes) {
+        this.nodes = nodes;
     }
 
     public Manifest into(Path folder) throws IOException {
@@ -137,10 +142,12 @@ public final class Backup {
 
     private byte[] fetch(String method, String path) {
         try {
-            AdminClient.Answer answer = node.send(method, path, "");
+            int node = inUse.get();
+            AdminClient.Answer answer = nodes.get(node).send(method, path, "");
             if (answer.isOk()) {
                 return answer.json().path("data").binaryValue();
             }
+            inUse.compareAndSet(node, (node + 1) % nodes.size());
             throw answer.isRetriable() ? new Unavailable(answer.detail()) : new CommandFailure(answer.detail());
         } catch (InterruptedException e) {
             throw new CommandFailure("interrupted", e);

@@ -20,7 +20,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Manifest manifest = new Backup(access.client()).into(folder);
+        Manifest manifest = new Backup(access.clients()).into(folder);
         long bytes = manifest.parts().stream()
                 .mapToLong(part -> part.taken().historyEnd() + part.taken().imageBytes())
                 .sum();

@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
         name = "promote",
         description = {
             "Declare that a restored cluster is the live one.",
-            "Stop the original for good first. Checkouts then run; refunds and payouts wait for `tpay recover`."
+            "Stop the original for good first. Requests that are sent again are then booked; new payments wait for `tpay recover --resume`."
         })
 public final class PromoteCommand extends RemoteCommand implements Callable<Integer> {
     @Override
@@ -17,7 +17,7 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
         JsonNode answer = remote().call("POST", "/v1/restore/promote");
         output.say(
                 answer, answer.path("stage").asString().equals("replaying") ? """
-                This cluster is the live one, and takes checkouts.
+                This cluster is the live one. It books what the gateway shows, and makes no new payment yet.
                 Have your services send their requests since the backup again, with the same ids. Then run `tpay recover`.""" : "This cluster was live already.");
         return 0;
     }

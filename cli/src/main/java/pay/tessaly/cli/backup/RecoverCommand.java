@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
@@ -18,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "recover",
         description = {
-            "Book what a restored cluster forgot, and then resume refunds and payouts.",
+            "Book what a restored cluster forgot, and then resume payments.",
             "With no option it books what the gateway's feed shows, and says what is left. It can be repeated safely."
         })
 public final class RecoverCommand extends RemoteCommand implements Callable<Integer> {
@@ -26,6 +27,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     private static final Duration POLL = Duration.ofSeconds(1);
     private static final int POLLS_PER_NOTICE = 15;
     private static final int MAX_POLLS = 60;
+    private static final int IDS_A_CALL = 200;
 
     @Option(
             names = "--fail",
@@ -37,7 +39,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     @Option(
             names = "--resume",
             description =
-                    "Resume refunds and payouts. Only once clients have sent all theirs again, those that are still pending too.")
+                    "Resume checkouts, captures, refunds and payouts. Only once clients have sent all theirs again, those that are still pending too.")
     private boolean resume;
 
     @Option(names = "--send-unsent", description = "On resuming, send the unsent refunds and payouts.")
@@ -56,17 +58,19 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         // It fails at once on a cluster that isn't promoted, which would never catch up.
         remote().call("POST", RESTORE + "/book");
-        await("caught_up", "reconciliation is catching up with the gateway's feed");
+        // A wrong id ends the command before any wait.
+        fail();
+        await("caught_up", "the gateway's feed, and its record of each open checkout, are being read");
         JsonNode booked = book();
         if (!failing.isEmpty()) {
-            fail();
+            awaitFailed();
         }
         if (resume || finish) {
             await("can_resume", "a request of the lost cluster may still reach the gateway");
             book();
             booked = remote().call("POST", RESTORE + "/resume", sendUnsent ? fields("unsent", "send") : Map.of());
         }
-        ObjectNode report = remote().get(RESTORE).asObject().setAll(booked.asObject());
+        ObjectNode report = report().setAll(booked.asObject());
         if (finish) {
             remote().call("DELETE", RESTORE);
             report.put("stage", "live");
@@ -75,31 +79,53 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         return 0;
     }
 
+    private ObjectNode report() throws InterruptedException {
+        ObjectNode report = remote().get(RESTORE).asObject();
+        for (JsonNode page = report; page.has("next"); ) {
+            page = remote().get(RESTORE, fields("after", page.path("next").asString()));
+            report.withArrayProperty("unsent").addAll(page.path("unsent").asArray());
+        }
+        return report.without("next");
+    }
+
     private JsonNode book() throws InterruptedException {
-        for (int polls = 0; ; polls++) {
+        for (int polls = 0; polls < MAX_POLLS; polls++) {
             JsonNode booked = remote().call("POST", RESTORE + "/book");
-            if (booked.path("posting").asInt() == 0 || polls == MAX_POLLS) {
+            if (booked.path("posting").asInt() == 0) {
                 return booked;
+            }
+            Thread.sleep(POLL);
+        }
+        throw new CommandFailure("some lost payments have yet to reach the ledger; run the command again");
+    }
+
+    /** Each is searched for once more after the wait, so the first tries may fail none. */
+    private void awaitFailed() throws InterruptedException {
+        await("can_fail", "the gateway's search may not show everything yet");
+        for (int polls = 0; fail() > 0; polls++) {
+            if (polls == MAX_POLLS) {
+                throw new CommandFailure(
+                        "the gateway doesn't say whether all of these were made; run the command again");
             }
             Thread.sleep(POLL);
         }
     }
 
-    /** Each is searched for once more after the wait, so the first tries may fail none. */
-    private void fail() throws InterruptedException {
-        await("can_fail", "the gateway's search may not show everything yet");
-        boolean all = failing.equals(List.of("all"));
-        for (int polls = 0; polls < MAX_POLLS; polls++) {
-            remote().call("POST", RESTORE + "/fail", all ? fields("which", "all") : fields("ids", failing));
-            if (remote().get(RESTORE)
-                    .path("unsent")
-                    .valueStream()
-                    .noneMatch(each -> all || failing.contains(each.path("id").asString()))) {
-                return;
-            }
-            Thread.sleep(POLL);
+    /** Returns how many have yet to fail. The cluster refuses an id that is neither unsent nor failed. */
+    private int fail() throws InterruptedException {
+        List<Map<String, Object>> bodies = failing.equals(List.of("all"))
+                ? List.of(fields("which", "all"))
+                : failing.stream()
+                        .gather(Gatherers.windowFixed(IDS_A_CALL))
+                        .map(ids -> fields("ids", ids))
+                        .toList();
+        int waiting = 0;
+        for (Map<String, Object> body : bodies) {
+            waiting += remote().call("POST", RESTORE + "/fail", body)
+                    .path("waiting")
+                    .asInt();
         }
-        throw new CommandFailure("the gateway doesn't say whether all of these were made; run the command again");
+        return waiting;
     }
 
     private void await(String field, String why) throws InterruptedException {
@@ -140,8 +166,8 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             lines.add("End those with --fail ID. To make the rest, add --send-unsent to --resume.");
         }
         lines.add(paused ? """
-                New refunds and payouts are still paused, since the gateway's feed shows neither pending nor failed ones.
-                Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : "Refunds and payouts are resumed.");
+                New payments are still paused, since the gateway lists neither pending payouts nor requests that failed.
+                Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : "Payments are resumed.");
         if (finish) {
             lines.add("The gateway is no longer searched first.");
         }

@@ -46,8 +46,15 @@ public final class NodeAccess {
 
     /** For a command that is about the one node that it calls, or that paces its own attempts. */
     public AdminClient client() {
+        return clients().getFirst();
+    }
+
+    /** One for each node that is named. */
+    public List<AdminClient> clients() {
         Destination destination = destination();
-        return new AdminClient(destination.urls().getFirst(), destination.key());
+        return destination.urls().stream()
+                .map(url -> new AdminClient(url, destination.key()))
+                .toList();
     }
 
     /** The key that {@code up} saved goes only to the addresses that it saved. */

@@ -24,7 +24,8 @@ public final class FeedRows {
                 && isId(id)
                 && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
                 && (!needsParent || isId(takenBack))) {
-            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, needsParent ? takenBack : "");
+            boolean keepsParent = needsParent || (type == Movement.Type.REFUND && isId(parent));
+            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, keepsParent ? takenBack : "");
         }
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
                 .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));

@@ -37,8 +37,8 @@ public interface Gateway {
     /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded. */
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
-    /** Like {@link #search}, whatever the amount. It also gives the {@link GatewayCall#reason} that the operation was sent with, or empty. */
-    void searchAny(OperationRef ref, BiConsumer<GatewayResult, String> then);
+    /** Like {@link #search}, whatever the terms. It also gives all that were asked for under the reference, oldest first. */
+    void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then);
 
     /** Reads the call's operation by its id. */
     void read(GatewayCall call, String operation, Consumer<GatewayResult> then);

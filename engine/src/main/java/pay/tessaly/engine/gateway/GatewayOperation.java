@@ -3,16 +3,22 @@ package pay.tessaly.engine.gateway;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** The fields of a gateway's operation that matter here. */
+/**
+ * The fields of a gateway's operation that matter here.
+ *
+ * @param reason the {@link GatewayCall#reason} in its metadata, or empty
+ */
 public record GatewayOperation(
         String id,
         String type,
@@ -23,7 +29,12 @@ public record GatewayOperation(
         String parent,
         String declineCode,
         String actionUrl,
-        long passedAtMs) {
+        long passedAtMs,
+        String reason) {
+    /** Of several under one reference, a success counts before a pending one, and that before a decline. */
+    public static final Comparator<GatewayOperation> FURTHEST_LAST =
+            Comparator.comparing(GatewayOperation::traceStatus);
+
     private static final int MAX_ID_CHARS = 32;
 
     /** A code is stored for ever and shown to clients, so anything else that a gateway puts there is dropped. */
@@ -50,6 +61,7 @@ public record GatewayOperation(
         String declineCode = "";
         String actionUrl = "";
         long passedAtMs = GatewayResult.Decided.UNTOLD;
+        String reason = "";
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
@@ -63,11 +75,36 @@ public record GatewayOperation(
                 case "decline_code" -> declineCode = declineCode(parser);
                 case "action_url" -> actionUrl = parser.getValueAsString("");
                 case "passed_at" -> passedAtMs = passedAtMs(parser);
+                case "metadata" -> reason = reason(parser);
                 default -> parser.skipChildren();
             }
         }
         return new GatewayOperation(
-                checkedId(id), type, reference, status, currency, amount, parent, declineCode, actionUrl, passedAtMs);
+                checkedId(id),
+                type,
+                reference,
+                status,
+                currency,
+                amount,
+                parent,
+                declineCode,
+                actionUrl,
+                passedAtMs,
+                reason);
+    }
+
+    private static String reason(JsonParser metadata) {
+        String reason = "";
+        if (metadata.isExpectedStartObjectToken()) {
+            for (String name = metadata.nextName(); name != null; name = metadata.nextName()) {
+                metadata.nextToken();
+                reason = name.equals("reason") ? metadata.getValueAsString("") : reason;
+                metadata.skipChildren();
+            }
+        } else {
+            metadata.skipChildren();
+        }
+        return reason;
     }
 
     /** The operation counts without it. */
@@ -139,6 +176,20 @@ public record GatewayOperation(
             mixed = HashCommon.mix(mixed ^ text.charAt(i));
         }
         return mixed;
+    }
+
+    public boolean isFor(long askedAmount, String askedCurrency) {
+        return amount == askedAmount && currency.equalsIgnoreCase(askedCurrency);
+    }
+
+    public Trace.Status traceStatus() {
+        return gatewayResult() instanceof GatewayResult.Decided decided
+                ? (decided.succeeded() ? Trace.Status.SUCCEEDED : Trace.Status.DECLINED)
+                : Trace.Status.PENDING;
+    }
+
+    public Trace trace(OperationRef ref) {
+        return new Trace(ref, id, traceStatus(), amount, reason, declineCode);
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */

@@ -198,22 +198,21 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void searchAny(OperationRef ref, BiConsumer<GatewayResult, String> then) {
-        String[] reason = {""};
+    public void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+        List<GatewayOperation> asked = new ArrayList<>();
         Function<byte[], GatewayResult> reader = body -> {
-            reason[0] = Json.MAPPER
-                    .readTree(body)
-                    .at("/operations/0/metadata/reason")
-                    .asString("");
             List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
-            long anyTerms = found.stream()
+            List<GatewayOperation> ofType = found.stream()
                     .filter(each -> each.type().equals(GatewayOperation.typeOf(ref.kind())))
-                    .mapToLong(GatewayOperation::fingerprint)
-                    .findFirst()
-                    .orElse(0);
-            return HttpAnswers.pick(found, references.reference(ref), anyTerms);
+                    .toList();
+            long anyTerms = ofType.isEmpty() ? 0 : ofType.getFirst().fingerprint();
+            GatewayResult picked = HttpAnswers.pick(found, references.reference(ref), anyTerms);
+            if (picked.isOperation()) {
+                asked.addAll(ofType);
+            }
+            return picked;
         };
-        find(ref, reader, gatewayResult -> then.accept(gatewayResult, reason[0]));
+        find(ref, reader, gatewayResult -> then.accept(gatewayResult, asked));
     }
 
     private void find(OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {

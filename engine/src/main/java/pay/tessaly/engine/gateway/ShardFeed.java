@@ -1,8 +1,11 @@
 package pay.tessaly.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.reconcile.Breaks;
 
 /** What one replica's reconciliation has read of the settlement feeds, for the calls that it makes as leader. */
 public final class ShardFeed {
@@ -16,6 +19,11 @@ public final class ShardFeed {
 
         /** By the reactor's steady clock, when the feed had no rows but those that have been read. */
         long readToEndMs(int place);
+
+        /** By the same clock: every row from before then is matched, is a break, or belongs to an open saga. */
+        long judgedUpToMs();
+
+        Breaks breaks();
 
         /** Asks the gateway for its last few rows, of any shard. It gives them oldest first, or never answers. */
         void lastRows(int place, Consumer<List<Settlements.Row>> then);
@@ -40,6 +48,15 @@ public final class ShardFeed {
 
     public List<Settlements.Row> rowsOf(String owner) {
         return reader == null ? List.of() : reader.rowsOf(owner);
+    }
+
+    public long judgedUpToMs() {
+        return reader == null ? NEVER : reader.judgedUpToMs();
+    }
+
+    /** Only while the replica leads. */
+    public Breaks breaks() {
+        return requireNonNull(reader).breaks();
     }
 
     public long readToEndMs(int place) {

@@ -88,6 +88,11 @@ final class SpareHold {
                 }));
     }
 
+    /** It takes a seller's place in the reference of the call that undoes this operation. */
+    static String nameOf(String operation) {
+        return "spare-" + UUID.nameUUIDFromBytes(operation.getBytes(UTF_8));
+    }
+
     private void nextLeg() {
         leg++;
         attempt = 1;
@@ -99,8 +104,7 @@ final class SpareHold {
      * has every later one declined, so each decline searches for {@link EarlierAttempt one}.
      */
     private void undo(Checkout checkout, Kind kind, String subject, long amount, Runnable onSuccess) {
-        String name = "spare-" + UUID.nameUUIDFromBytes(subject.getBytes(UTF_8));
-        var ref = new OperationRef(kind, checkout.key(), name, attempt);
+        var ref = new OperationRef(kind, checkout.key(), nameOf(subject), attempt);
         var call = new GatewayCall(ref, 0, amount, checkout.order().currency(), subject, REASON);
         Runnable done = () -> {
             attempt = 1;

@@ -11,6 +11,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 
@@ -68,6 +69,11 @@ public final class SpareHolds {
         if (orchestrator.level().atLeast(FeatureLevel.V0_3)) {
             dispatcher.commit(new CheckoutCommand.WatchHold(id));
         }
+    }
+
+    /** The void that releases a checkout's hold as a spare one. */
+    public static OperationRef voidOf(String checkout, String hold) {
+        return new OperationRef(Kind.VOID, checkout, SpareHold.nameOf(hold), 1);
     }
 
     public void tick() {

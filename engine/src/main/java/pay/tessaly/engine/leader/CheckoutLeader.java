@@ -25,6 +25,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -115,13 +116,15 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     }
 
     private @Nullable Answer screen(CheckoutCommand command, Encoder logged) {
-        Answer waiting = recovery == null ? null : recovery.refusal(command, orchestrator);
+        Answer waiting = recovery == null ? null : recovery.refusal(command);
         if (waiting != null) {
             return waiting;
         }
         return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.OfRestore(RestorationCommand.Resubmit(String id, Order order)) ->
+                orchestrator.find(id) != null ? screenSubmit(id, order, logged) : admission.checkout(order);
             case CheckoutCommand.RefundAll asked -> screenFullRefund(asked);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
@@ -294,7 +297,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     }
 
     private boolean isBeingLookedUp(String id) {
-        return recovery != null && orchestrator.find(id) instanceof Checkout checkout && recovery.isLookingUp(checkout);
+        return recovery != null && recovery.isLookingUp(id);
     }
 
     @Override

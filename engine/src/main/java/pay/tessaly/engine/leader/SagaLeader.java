@@ -66,7 +66,7 @@ public abstract class SagaLeader implements LeaderRole {
                 sagas::find,
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
         recovery = Recovery.ifNeeded(
-                reactor, leader, dispatcher, context.scheduler().gateway());
+                reactor, leader, sagas, dispatcher, context.scheduler().gateway(), context.feed());
         Consumer<GatewayCall> inherit = recovery == null ? dispatcher::inherit : recovery::inherit;
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(inherit));
     }
@@ -136,7 +136,7 @@ public abstract class SagaLeader implements LeaderRole {
             reply.accept(barrier.answer(cut.query()));
             afterCut();
         } else if (query instanceof Query.OfRecovery asked) {
-            reply.accept(Answer.ok(asked.query().answer(recovery, sagas, context.archive())::writeReply));
+            reply.accept(asked.query().answer(recovery, sagas, context.archive(), context.feed()));
         } else if (query instanceof Query.Settle(ManualSettlement asked)) {
             asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
         } else if (query instanceof Query.Brief(Briefing briefing)) {
@@ -155,7 +155,7 @@ public abstract class SagaLeader implements LeaderRole {
             case Effect.CallOpened(GatewayCall call) -> opened(call);
             case Effect.CapturesOpened(Saga checkout) -> capturesOpened(checkout);
             case Effect.CallSettled(OperationRef ref) -> settled(ref);
-            case Effect.CallOutdated(OperationRef ref) -> dispatcher.withdraw(ref);
+            case Effect.CallOutdated(OperationRef ref) -> outdated(ref);
             case Effect.SagaChanged(Saga saga) -> changed(saga);
             case Effect.EntriesQueued() -> queued();
         }
@@ -173,6 +173,13 @@ public abstract class SagaLeader implements LeaderRole {
         }
     }
 
+    private void outdated(OperationRef ref) {
+        dispatcher.withdraw(ref);
+        if (recovery != null) {
+            recovery.outdated(ref);
+        }
+    }
+
     private void settled(OperationRef ref) {
         dispatcher.settled(ref);
         if (recovery != null) {
@@ -184,9 +191,9 @@ public abstract class SagaLeader implements LeaderRole {
         watches.changed(saga);
         if (saga.isFinal()) {
             context.scheduler().meters().finished(saga);
-            if (recovery != null) {
-                recovery.finished(saga.key());
-            }
+        }
+        if (recovery != null) {
+            recovery.changed(saga);
         }
     }
 

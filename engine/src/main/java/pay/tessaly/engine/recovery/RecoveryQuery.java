@@ -1,67 +1,114 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OneStepSaga;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 
-/** What the routes of a recovery ask of a shard's leader. */
+/** What the routes of a recovery ask of a shard's leader. All but {@link FindLateFact} wait for V0_4. */
 public sealed interface RecoveryQuery extends Encodable {
-    /** Gives a {@link RecoveryStatus}. */
-    record Status() implements RecoveryQuery {}
+    /** Gives a {@link RecoveryStatus}, which lists those after this key. */
+    record Status(String afterKey) implements RecoveryQuery {}
 
     /**
-     * Fails refunds and payouts that were never sent, and gives how many.
+     * Gives the keys of the refunds and payouts that are unsent, and then of those that have failed unsent.
      *
-     * @param sagas their keys, or none for all
+     * @param sagas their keys, or none for all that are unsent
+     * @param fails whether to fail those that are proved never to have been made
      */
-    record FailUnsent(List<String> sagas) implements RecoveryQuery {}
+    record FindUnsent(List<String> sagas, boolean fails) implements RecoveryQuery {}
 
     /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. */
     record FindLateFact(String operation) implements RecoveryQuery {}
 
-    default Reply answer(@Nullable Recovery recovery, SagaStateMachine book, Archive archive) {
+    /** Gives open breaks, oldest first. They include every row that the books lack, unless it is a capture's. */
+    record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
+
+    /** What a node of release 0.3 asks in place of the first two. It is refused, since that release can't finish a recovery. */
+    record Outdated() implements RecoveryQuery {}
+
+    default Answer answer(@Nullable Recovery recovery, SagaStateMachine book, Archive archive, ShardFeed feed) {
         return switch (this) {
-            case Status() -> Reply.of(recovery == null ? RecoveryStatus.OVER : recovery.status());
-            case FailUnsent(List<String> sagas) -> {
-                int failed = recovery == null
-                        ? 0
-                        : recovery.failUnsent(
-                                ref -> sagas.isEmpty() || sagas.contains(Saga.key(ref.owner(), ref.part())));
-                yield Reply.of(out -> out.number(failed));
-            }
+            case Status(String afterKey) -> ok(recovery == null ? RecoveryStatus.OVER : recovery.status(afterKey));
+            case FindUnsent asked -> ok(findUnsent(asked, recovery, book));
             case FindLateFact(String operation) -> {
                 boolean posting = book instanceof Orchestrator shard
                         && shard.outbox().holds(entry -> entry.operation().equals(operation));
-                yield Reply.of(out ->
+                yield ok(out ->
                         out.flag(archive.find(LateFact.key(operation)) != null).flag(!posting));
             }
+            case ListLosses(int afterNumber, int limit) -> {
+                List<Break> page = recovery != null && book instanceof Orchestrator
+                        ? recovery.losses(afterNumber, limit)
+                        : feed.breaks().list(afterNumber, true, limit);
+                yield page == null
+                        ? Answer.unavailable("a shard's new leader is still reading its breaks")
+                        : ok(out -> out.list(page, Break::write));
+            }
+            case Outdated() -> Answer.unavailable("this needs every node to run release 0.4 or later");
         };
+    }
+
+    private static Answer ok(Encodable body) {
+        return Answer.ok(Reply.of(body)::writeReply);
+    }
+
+    private static Encodable findUnsent(FindUnsent asked, @Nullable Recovery recovery, SagaStateMachine book) {
+        Set<String> keys = Set.copyOf(asked.sagas);
+        List<OperationRef> unsent = recovery == null
+                ? List.of()
+                : recovery.held()
+                        .unsent()
+                        .map(GatewayCall::ref)
+                        .filter(ref -> keys.isEmpty() || keys.contains(HeldCalls.keyOf(ref)))
+                        .toList();
+        if (recovery != null && asked.fails) {
+            unsent.forEach(recovery.held()::failIfProved);
+        }
+        List<String> failed = asked.sagas.stream()
+                .filter(key -> book.find(key) instanceof OneStepSaga saga
+                        && saga.step().isDeclined()
+                        && saga.step().operation().isEmpty())
+                .toList();
+        return out ->
+                out.list(unsent, (ref, to) -> to.text(HeldCalls.keyOf(ref))).list(failed, (key, to) -> to.text(key));
     }
 
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Status() -> out.number(0);
-            case FailUnsent(List<String> sagas) -> out.number(1).list(sagas, (key, to) -> to.text(key));
+            case Outdated() -> out.number(0);
             case FindLateFact(String operation) -> out.number(2).text(operation);
+            case Status(String afterKey) -> out.number(3).text(afterKey);
+            case FindUnsent(List<String> sagas, boolean fails) ->
+                out.number(4).list(sagas, (key, to) -> to.text(key)).flag(fails);
+            case ListLosses(int afterNumber, int limit) ->
+                out.number(5).number(afterNumber).number(limit);
         }
     }
 
     static RecoveryQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0 -> new Status();
-            case 1 -> new FailUnsent(in.list(Decoder::text));
+            case 0, 1 -> new Outdated();
             case 2 -> new FindLateFact(in.text());
+            case 3 -> new Status(in.text());
+            case 4 -> new FindUnsent(in.list(Decoder::text), in.flag());
+            case 5 -> new ListLosses(in.count(), in.count());
             default -> throw MalformedException.unknown("recovery query", tag);
         };
     }

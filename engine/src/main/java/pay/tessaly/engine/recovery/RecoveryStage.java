@@ -12,7 +12,7 @@ import pay.tessaly.cluster.placement.Placement;
 public enum RecoveryStage {
     /** The original may still be running. Nothing is written to the gateway, no webhook is sent, and no work is taken. */
     STANDBY,
-    /** Checkouts run. A refund or payout is booked if the gateway shows it, and is never sent. */
+    /** A payment is booked if the gateway shows it. Nothing is written to the gateway. */
     REPLAYING,
     /** Everything runs, but the gateway is searched before it is asked for anything. */
     SEARCHING,
@@ -20,6 +20,9 @@ public enum RecoveryStage {
 
     /** When the backup was taken. It is set until the cluster is {@link #LIVE}. */
     public static final String SETTING = "restored-from";
+
+    /** Set once the lost cluster's last request shows in a search. Its value is the cluster's id, since settings outlive a restore. */
+    static final String OUTWAITED = "restore-outwaited";
 
     /** The value of a pause that the restore made. */
     public static final String PAUSE = "restore";
@@ -33,6 +36,18 @@ public enum RecoveryStage {
             return STANDBY;
         }
         return isOwnPause(settings, "paused/payouts") || isOwnPause(settings, "paused/refunds") ? REPLAYING : SEARCHING;
+    }
+
+    /** Whether an operator has said that the clients have sent everything again. */
+    public boolean hasResumed() {
+        return compareTo(SEARCHING) >= 0;
+    }
+
+    /** Whether a search that starts now shows all that the lost cluster asked for. */
+    public static boolean isOutwaited(Placement placement) {
+        return of(placement).hasResumed()
+                || Long.toString(placement.clusterId())
+                        .equals(placement.settings().get(OUTWAITED));
     }
 
     public static boolean isOwnPause(Map<String, String> settings, String name) {

@@ -1,61 +1,48 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.money.saga.OperationRef;
 
 /** One leader's searches for what the lost cluster did. They start with the promotion, and are repeated until they are answered. */
 final class Searches {
-    /** After the promotion, by when the lost cluster's last request has run, and shows even in a search that lags 30 s. */
-    static final long PROOF_AFTER_MS = 65_000;
-
     private static final int MAX_IN_FLIGHT = 256;
     private static final long FIRST_PAUSE_MS = 200;
     private static final long MAX_PAUSE_MS = 4000;
-    private static final long NEVER = Long.MAX_VALUE;
 
     /**
-     * @param reason what the operation was sent with, if it undid a checkout
+     * @param operations those that were asked for under the reference, whatever their terms, oldest first
      * @param isFinal whether nothing of the lost cluster's can turn up later
      */
-    record Result(GatewayResult gatewayResult, String reason, boolean isFinal) {
-        boolean isFound() {
-            return gatewayResult.isOperation();
-        }
-    }
+    record Result(List<GatewayOperation> operations, boolean isFinal) {}
 
     private record Search(OperationRef ref, BooleanSupplier isWanted, Consumer<Result> then, long pauseMs) {}
 
     private final Reactor reactor;
     private final Leader leader;
     private final Gateway gateway;
+    private final SincePromotion sincePromotion;
     private final ArrayDeque<Search> queue = new ArrayDeque<>();
-    private long promotedMs = NEVER;
     private int inFlight;
     private boolean ended;
 
-    Searches(Reactor reactor, Leader leader, Gateway gateway) {
+    Searches(Reactor reactor, Leader leader, Gateway gateway, SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
         this.gateway = gateway;
+        this.sincePromotion = sincePromotion;
     }
 
+    /** @param then runs as a task of the leader, so it may read the archive */
     void find(OperationRef ref, BooleanSupplier isWanted, Consumer<Result> then) {
         add(new Search(ref, isWanted, then, FIRST_PAUSE_MS));
-    }
-
-    /** At least how long ago the cluster was promoted, by this leader's steady clock. A slower gateway's extra time doesn't count. */
-    long sincePromotionMs() {
-        return promotedMs == NEVER
-                ? 0
-                : Math.max(
-                        0,
-                        reactor.loop().nowMs() - promotedMs - gateway.profile().extraWaitMs());
     }
 
     private void add(Search search) {
@@ -64,10 +51,10 @@ final class Searches {
     }
 
     void proceed() {
-        if (promotedMs == NEVER && RecoveryStage.of(reactor.view().placement()) != RecoveryStage.STANDBY) {
-            promotedMs = reactor.loop().nowMs();
-        }
-        while (promotedMs != NEVER && !ended && inFlight < MAX_IN_FLIGHT && !queue.isEmpty()) {
+        while (!ended
+                && inFlight < MAX_IN_FLIGHT
+                && !queue.isEmpty()
+                && RecoveryStage.of(reactor.view().placement()) != RecoveryStage.STANDBY) {
             Search search = queue.remove();
             if (search.isWanted.getAsBoolean()) {
                 send(search);
@@ -77,17 +64,19 @@ final class Searches {
 
     private void send(Search search) {
         inFlight++;
-        boolean isFinal = sincePromotionMs() >= PROOF_AFTER_MS;
-        gateway.searchAny(search.ref, (gatewayResult, reason) -> {
-            if (gatewayResult.isOperation() || gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
+        boolean isFinal = sincePromotion.isOutwaited();
+        gateway.searchAny(search.ref, (gatewayResult, operations) -> {
+            if (operations.isEmpty() && gatewayResult != GatewayResult.Nothing.NOT_FOUND) {
+                retry(search);
+                return;
+            }
+            leader.later(0, () -> {
                 inFlight--;
-                if (!ended && search.isWanted.getAsBoolean()) {
-                    search.then.accept(new Result(gatewayResult, reason, isFinal));
+                if (search.isWanted.getAsBoolean()) {
+                    search.then.accept(new Result(operations, isFinal));
                 }
                 proceed();
-            } else {
-                retry(search);
-            }
+            });
         });
     }
 

@@ -6,7 +6,7 @@ import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
-/** The last defence of a cluster that isn't promoted: whatever asks, nothing but a read leaves for the gateway. */
+/** The last defence of a restored cluster that isn't resumed: whatever asks, nothing but a read leaves for the gateway. */
 public final class Standby {
     private Standby() {}
 
@@ -33,6 +33,6 @@ public final class Standby {
     }
 
     private static boolean isOn(Reactor reactor) {
-        return RecoveryStage.of(reactor.view().placement()) == RecoveryStage.STANDBY;
+        return !RecoveryStage.of(reactor.view().placement()).hasResumed();
     }
 }

@@ -22,6 +22,7 @@ public final class Subjects {
             case CheckoutCommand.Resume resume -> resume.id();
             case CheckoutCommand.PassedInTime passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();
+            case CheckoutCommand.OfRestore restoring -> restoring.command().subject();
             case CheckoutCommand.WatchHold watch -> watch.id();
             case CheckoutCommand.EndHoldWatch watch -> watch.id();
             case CheckoutCommand.AskRefund refund -> refund.checkout();

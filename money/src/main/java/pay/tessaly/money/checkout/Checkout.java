@@ -81,6 +81,12 @@ public final class Checkout implements Saga {
     /** A decline was saved that a capture's success may yet follow. Without one, a capture needs no look-up. */
     boolean heardDecline;
 
+    /** With {@link #resent}, it says whether the checkout is {@link Restoration in doubt}. */
+    int restores;
+
+    /** It was sent again after a restore, and its record at the gateway has yet to be read. */
+    boolean resent;
+
     int unposted;
     long deadlineMs;
     long changedAtMs;
@@ -229,6 +235,7 @@ public final class Checkout implements Saga {
         completed.version = version + 1;
         completed.captureAsked = captureAsked;
         completed.heardDecline = heardDecline;
+        completed.restores = restores;
         completed.deadlineMs = deadlineMs;
         completed.changedAtMs = changedAtMs;
         completed.returns = returns;

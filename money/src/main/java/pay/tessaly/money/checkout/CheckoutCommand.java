@@ -30,6 +30,7 @@ public sealed interface CheckoutCommand extends Command {
     int CHALLENGED = 70;
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
+    int OF_RESTORE = 85;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -157,7 +158,7 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** A read shows that the shopper passed before the deadline, or after a restore a capture does. */
+    /** A read shows that the shopper passed before the deadline. */
     record PassedInTime(String id) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
@@ -170,7 +171,19 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** The gateway shows that the checkout was being undone, for this reason, before a restore. */
+    record OfRestore(RestorationCommand command) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return command.since();
+        }
+
+        @Override
+        public void write(Encoder out) {
+            command.write(out);
+        }
+    }
+
+    /** In logs up to release 0.3: the gateway showed that the checkout was being undone, for this reason, before a restore. */
     record Undo(String id, Checkout.Reason reason) implements CheckoutCommand {
         @Override
         public void write(Encoder out) {
@@ -323,6 +336,7 @@ public sealed interface CheckoutCommand extends Command {
             case RESUME -> new Resume(in.text());
             case PASSED_IN_TIME -> new PassedInTime(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
+            case OF_RESTORE -> new OfRestore(RestorationCommand.read(in));
             case WATCH_HOLD -> new WatchHold(in.text());
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);

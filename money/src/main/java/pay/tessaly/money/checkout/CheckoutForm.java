@@ -14,6 +14,8 @@ final class CheckoutForm {
     private static final int HEARD_DECLINE = 8;
     private static final int HAS_CHALLENGE = 64;
     private static final int HAS_RETURNS = 256;
+    private static final int RESTORED = 1024;
+    private static final int RESENT = 2048;
 
     private CheckoutForm() {}
 
@@ -31,7 +33,9 @@ final class CheckoutForm {
                         | (checkout.heardDecline ? HEARD_DECLINE : 0)
                         | (steps.perLeg == null ? 0 : PER_LEG)
                         | (steps.challenge == null ? 0 : HAS_CHALLENGE)
-                        | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS))
+                        | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS)
+                        | (checkout.restores == 0 ? 0 : RESTORED)
+                        | (checkout.resent ? RESENT : 0))
                 .number(checkout.unposted);
         out.number(checkout.deadlineMs - createdAtMs).number(checkout.changedAtMs - createdAtMs);
         if (steps.perLeg != null) {
@@ -42,6 +46,9 @@ final class CheckoutForm {
         }
         if (!checkout.returns.isEmpty()) {
             checkout.returns.write(out);
+        }
+        if (checkout.restores != 0) {
+            out.number(checkout.restores);
         }
     }
 
@@ -61,6 +68,8 @@ final class CheckoutForm {
         checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
         checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
         checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
+        checkout.restores = (flags & RESTORED) != 0 ? in.count() : 0;
+        checkout.resent = (flags & RESENT) != 0;
         return checkout;
     }
 }

@@ -113,7 +113,9 @@ public final class Clawbacks {
             case REFUND_FAILURE -> {
                 if (returned != null) {
                     balance.giveBack(returned, context.level());
-                } else if (checkout.isFinal() || !context.level().atLeast(FeatureLevel.V0_4)) {
+                } else if (checkout.isFinal()
+                        || shard.restoration().takesFactsAsLate()
+                        || !context.level().atLeast(FeatureLevel.V0_4)) {
                     balance.reversalReturned += fact.amount;
                 } else {
                     reverseAgain(checkout, reversal, fact, context);

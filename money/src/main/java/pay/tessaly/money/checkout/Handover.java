@@ -20,6 +20,7 @@ public record Handover(Orchestrator shard) {
 
     /** In the parent: gives up all that it has in memory of these ids. It keeps the outbox, which both shards relay. */
     public void give(HashSlice given, int ownStream, Encoder out) {
+        shard.restoration().write(out);
         shard.checkouts().handOver(given::contains, out);
         shard.refunds().handOver(key -> given.contains(Stored.idIn(key)), out);
         List<String> watched =
@@ -35,6 +36,7 @@ public record Handover(Orchestrator shard) {
      * @param copiesFrom gives where the copies of the records from one of the parent's positions on begin
      */
     public long take(Decoder in, LongUnaryOperator copiesFrom) {
+        shard.restoration().load(in);
         long parked = shard.checkouts().takeOver(in);
         shard.refunds().takeOver(in);
         shard.watchedHolds().addAll(in.list(Decoder::text));

@@ -42,6 +42,7 @@ public final class Orchestrator implements SagaStateMachine {
     private final Clawbacks clawbacks;
     private final Declines declines;
     private final Ownership ownership;
+    private final Restoration restoration = new Restoration(this);
     private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
 
@@ -66,10 +67,10 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
+        Context context = context(nowMs, effects);
         return switch (CheckoutCommand.read(command)) {
             case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
-                submit(id, order, provedNew ? null : checkouts.find(id), context);
+                submit(id, order, provedNew ? null : checkouts.find(id), false, context);
             case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
@@ -109,15 +110,22 @@ public final class Orchestrator implements SagaStateMachine {
             }
             case CheckoutCommand.AskRefund asked -> refunding.ask(asked, true, context);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refunding.ask(asked, false, context);
+            case CheckoutCommand.OfRestore(RestorationCommand asked) -> restoration.apply(asked, context);
             case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, context);
         };
     }
 
-    private Reply submit(String id, Order order, @Nullable Checkout known, Context context) {
+    Context context(long nowMs, Effects effects) {
+        return new Context(nowMs, outbox, effects, clawbacks, level);
+    }
+
+    Reply submit(String id, Order order, @Nullable Checkout known, boolean resent, Context context) {
         if (known != null) {
             return known.order().meansSameAs(order) ? known : Verdict.ID_REUSED;
         }
         Checkout checkout = Checkout.start(id, order, context);
+        checkout.restores = restoration.count();
+        checkout.resent = resent;
         checkouts.add(checkout, context.effects());
         return checkout;
     }
@@ -332,13 +340,13 @@ public final class Orchestrator implements SagaStateMachine {
 
     /** Books what the gateway says of a checkout that this shard has. */
     public void book(Clawbacks.Fact fact, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
+        Context context = context(nowMs, effects);
         changeReturns(fact.checkout(), checkout -> clawbacks.book(checkout, fact, context), context);
     }
 
     /** It counts once for each leg. */
     public void correct(Correction correction, long nowMs, Effects effects) {
-        Context context = new Context(nowMs, outbox, effects, clawbacks, level);
+        Context context = context(nowMs, effects);
         if (ownership.owns(correction.checkout())) {
             changeReturns(correction.checkout(), checkout -> clawbacks.correct(checkout, correction, context), context);
         }
@@ -373,6 +381,14 @@ public final class Orchestrator implements SagaStateMachine {
 
     Sagas<Checkout> checkouts() {
         return checkouts;
+    }
+
+    public Restoration restoration() {
+        return restoration;
+    }
+
+    Refunds refunding() {
+        return refunding;
     }
 
     Sagas<Refund> refunds() {
@@ -433,6 +449,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public void write(Encoder out) {
+        restoration.write(out);
         checkouts.write(out);
         refunds.write(out);
         outbox.write(out);
@@ -444,6 +461,7 @@ public final class Orchestrator implements SagaStateMachine {
 
     @Override
     public void load(Decoder in) {
+        restoration.load(in);
         checkouts.load(in);
         refunds.load(in);
         outbox.load(in);

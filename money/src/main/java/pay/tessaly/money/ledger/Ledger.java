@@ -76,6 +76,8 @@ public final class Ledger implements SagaStateMachine {
             case LedgerCommand.Post post -> post(post, nowMs);
             case LedgerCommand.OfFinance asked -> finance.apply(asked.command(), nowMs, effects);
             case LedgerCommand.PayOut payOut -> payOut(payOut, true, nowMs, effects);
+            case LedgerCommand.BookPayOut(LedgerCommand.PayOut asked, String paidAs) ->
+                book(asked, paidAs, nowMs, effects);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
             case LedgerCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
@@ -130,6 +132,21 @@ public final class Ledger implements SagaStateMachine {
             return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
         }
         return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
+    }
+
+    private Reply book(LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
+        String key = Saga.key(taken.seller(), taken.id());
+        if (payouts.find(key) != null || (forgotten != null && forgotten.breakOf(key) != null)) {
+            return payOut(taken, false, nowMs, effects);
+        }
+        if (!paidAs.isEmpty()) {
+            bookPaid(taken, paidAs, nowMs, effects);
+            return payouts.show(key);
+        }
+        Payout payout = new Payout(taken.seller(), taken.id(), taken.currency(), taken.amount(), nowMs);
+        payout.reserve(journal);
+        payout.forEachOpenCall(effects::opened);
+        return save(taken, payout, effects);
     }
 
     public void findForgottenPayoutsWith(Forgotten finder) {

@@ -18,6 +18,7 @@ public sealed interface LedgerCommand extends Command {
     int POST = 1;
     int PAY_OUT = 2;
     int TRY_PAY_OUT = 3;
+    int BOOK_PAY_OUT = 85;
     int CLOSE = 10;
     int OF_FINANCE = 20;
     int RELEASE = 30;
@@ -61,7 +62,11 @@ public sealed interface LedgerCommand extends Command {
     record PayOut(String seller, String id, String currency, long amount) implements LedgerCommand, Transfer {
         @Override
         public void write(Encoder out) {
-            out.number(PAY_OUT).text(seller).text(id).text(currency).number(amount);
+            write(PAY_OUT, out);
+        }
+
+        private void write(int tag, Encoder out) {
+            out.number(tag).text(seller).text(id).text(currency).number(amount);
         }
 
         @Override
@@ -82,11 +87,25 @@ public sealed interface LedgerCommand extends Command {
     record TryPayOut(PayOut asked) implements LedgerCommand {
         @Override
         public void write(Encoder out) {
-            out.number(TRY_PAY_OUT)
-                    .text(asked.seller)
-                    .text(asked.id)
-                    .text(asked.currency)
-                    .number(asked.amount);
+            asked.write(TRY_PAY_OUT, out);
+        }
+    }
+
+    /**
+     * A payout that the gateway took before a restore. It is booked whatever the balance and the holds.
+     *
+     * @param paidAs the gateway's id if it has been paid, otherwise empty
+     */
+    record BookPayOut(PayOut asked, String paidAs) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_4;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            asked.write(BOOK_PAY_OUT, out);
+            out.text(paidAs);
         }
     }
 
@@ -161,6 +180,7 @@ public sealed interface LedgerCommand extends Command {
             case OF_FINANCE -> new OfFinance(FinanceCommand.read(in));
             case POST -> new Post(in.count(), in.number(), in.number(), in.list(Entry::read));
             case PAY_OUT -> PayOut.read(in);
+            case BOOK_PAY_OUT -> new BookPayOut(PayOut.read(in), in.text());
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
             case CLOSE -> new Close(in.number());
             case RELEASE -> new Release(in.text(), in.text());

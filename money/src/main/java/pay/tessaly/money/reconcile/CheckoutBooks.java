@@ -36,9 +36,10 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
         return shard.outbox().holds(which);
     }
 
+    /** The rows of a checkout that is in doubt are the lost cluster's, and so become breaks. */
     @Override
     public boolean isOpen(String sagaKey) {
-        return shard.isOpen(sagaKey);
+        return shard.isOpen(sagaKey) && !shard.restoration().doubts(sagaKey);
     }
 
     @Override
@@ -71,7 +72,7 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
             return Fit.NEVER;
         }
         int leg = checkout.order().legOf(sellerOf(parent));
-        if (leg < 0) {
+        if (leg < 0 || shard.restoration().doubts(checkout, leg)) {
             return Fit.NEVER;
         }
         Step step = requireNonNull(stepOf(parent));
@@ -112,7 +113,7 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
             return null;
         }
         int leg = checkout.order().legOf(ref.part());
-        if (leg < 0) {
+        if (leg < 0 || shard.restoration().doubts(checkout, leg)) {
             return null;
         }
         return ref.kind() == OperationRef.Kind.REVERSAL

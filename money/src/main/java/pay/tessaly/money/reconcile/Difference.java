@@ -43,6 +43,11 @@ public record Difference(
         }
     }
 
+    /** Whether it is a row that the books lack, as are those that a restore lost. */
+    public boolean isLostRow() {
+        return atGateway != null && (cause == Cause.MISSING_IN_LEDGER || cause == Cause.DUPLICATE);
+    }
+
     public Movement either() {
         return requireNonNull(atGateway == null ? inLedger : atGateway);
     }

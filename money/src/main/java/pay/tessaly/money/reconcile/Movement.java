@@ -16,7 +16,7 @@ import pay.tessaly.money.saga.OperationRef;
  *
  * @param id the gateway's id
  * @param amount negative only for a bank transfer, or in a row that isn't understood
- * @param parent for a late fact, the operation that it takes back. Otherwise it may be empty
+ * @param parent for a late fact, the operation that it takes back, and for a refund's row its capture. Otherwise it may be empty
  * @param detail for a row that isn't understood, what it says. Otherwise it is empty
  */
 public record Movement(String id, Type type, String currency, long amount, String parent, String detail)

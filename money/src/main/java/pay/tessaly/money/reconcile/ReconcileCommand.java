@@ -6,6 +6,9 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.checkout.Restoration;
+import pay.tessaly.money.checkout.RestorationCommand.BookRefund;
+import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.OperationRef;
 
 /** Everything that can change a shard's {@link Reconciliation}. */
@@ -54,6 +57,10 @@ public sealed interface ReconcileCommand extends Encodable {
     /** The leader has proposed all that mends the bookings of earlier releases. Since V0_4. */
     record Mended() implements ReconcileCommand {}
 
+    /** The whole record of a checkout that is {@link Restoration in doubt}. Only the leader proposes it, since V0_4. */
+    record Reinstate(String checkout, List<Trace> traces, List<BookRefund> refunds, List<TakeBack> lateFacts)
+            implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -90,6 +97,12 @@ public sealed interface ReconcileCommand extends Encodable {
                     out.text(asked.currency).number(asked.amount);
                 }
             }
+            case Reinstate(String checkout, List<Trace> traces, List<BookRefund> refunds, List<TakeBack> lateFacts) ->
+                out.number(80)
+                        .text(checkout)
+                        .list(traces, Trace::write)
+                        .list(refunds, BookRefund::writeFields)
+                        .list(lateFacts, TakeBack::write);
             case SavePosition(int gateway, Position position) ->
                 position.write(out.number(5).number(gateway));
         }
@@ -120,6 +133,9 @@ public sealed interface ReconcileCommand extends Encodable {
             case 5 -> new SavePosition(in.count(), Position.read(in));
             case 30 -> new Correct(Correction.read(in));
             case 31 -> new Mended();
+            case 80 ->
+                new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->
+                        (TakeBack) read(from)));
             default -> throw MalformedException.unknown("reconciliation command", tag);
         };
     }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -13,10 +15,12 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -61,6 +65,7 @@ public final class Reconciliation implements Encodable {
             case ReconcileCommand.Advance advance -> advance(advance, nowMs);
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
             case ReconcileCommand.Resolve asked -> breaks.resolve(asked, nowMs);
+            case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
             case ReconcileCommand.BookRow(Movement row) -> book(row, nowMs);
             case ReconcileCommand.ResolveUnknown asked -> {
                 Sums cleared = new Sums();
@@ -86,6 +91,18 @@ public final class Reconciliation implements Encodable {
                 yield Verdict.OK;
             }
         };
+    }
+
+    private Reply reinstate(ReconcileCommand.Reinstate record, long nowMs) {
+        if (books instanceof CheckoutBooks(Orchestrator checkouts, Supplier<Effects> effects)) {
+            Consumer<Boolean> lateFacts = withoutWins -> record.lateFacts().stream()
+                    .filter(each -> !(withoutWins && each.fact().type() == Movement.Type.CHARGEBACK_REVERSAL))
+                    .forEach(each -> apply(each, nowMs));
+            checkouts
+                    .restoration()
+                    .reinstate(record.checkout(), record.traces(), record.refunds(), lateFacts, nowMs, effects.get());
+        }
+        return Verdict.OK;
     }
 
     private Reply advance(ReconcileCommand.Advance advance, long nowMs) {

@@ -22,9 +22,17 @@ public enum Verdict implements Reply {
     CAPTURED_WHOLE,
     LEG_ALREADY_CAPTURED,
     LEG_ALREADY_CANCELED,
-    EXCEEDS_LEG;
+    EXCEEDS_LEG,
+    /** After a restore: the gateway has no trace of the request. */
+    NEVER_MADE,
+    /** The same, from a gateway whose search proves nothing. */
+    NOT_SHOWN;
 
     public static final List<Verdict> ALL = List.of(values());
+
+    public static Verdict ofUntraced(boolean searchIsProof) {
+        return searchIsProof ? NEVER_MADE : NOT_SHOWN;
+    }
 
     @Override
     public void writeReply(Encoder out) {

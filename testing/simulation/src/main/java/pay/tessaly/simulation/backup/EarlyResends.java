@@ -55,8 +55,8 @@ public final class EarlyResends extends RestoreScenario {
         steps.startAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
         submit("covering", "d", "");
-        client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200"));
-        // The next leader must learn that the operation under this id isn't its predecessor's.
+        expect(client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
+        expect(client.await("PUT", PENDING_PAYOUT, AMOUNT), "status", "pending");
         world.time().passMs(world.time().between(1, 5000));
         Restarts.ofLeader(world, ShardKinds.LEDGER, "d");
         resendUntilThePayoutIsBooked();
@@ -64,12 +64,6 @@ public final class EarlyResends extends RestoreScenario {
         expect(client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
         steps.resume("{}");
         steps.await("can_fail");
-        client.call(
-                "PUT",
-                REFUND,
-                PART,
-                reply -> Violation.unless(!reply.isSuccess(), "the gateway made this one: %s", reply));
-        world.time().passMs(1000);
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
@@ -86,7 +80,7 @@ public final class EarlyResends extends RestoreScenario {
 
         expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
         world.time().passMs(RESEND_MS);
-        expect(client.await("GET", PENDING_PAYOUT, ""), "reason", "declined");
+        expect(client.await("GET", PENDING_PAYOUT + "?wait=60", ""), "status", "paid");
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {
@@ -128,7 +122,7 @@ public final class EarlyResends extends RestoreScenario {
             client.call("PUT", REFUND, PART, reply -> latest.put(REFUND, reply));
             world.time().passMs(1000);
             latest.forEach((path, reply) -> Violation.unless(
-                    reply.isRetriable() || (path.equals(PAYOUT) && isPaid(reply)),
+                    reply.isRetriable() || isPaid(reply) || reply.text("status").matches("pending|succeeded"),
                     "the gateway made this one: %s",
                     reply));
         } while (world.time().nowMs() < startMs + RESEND_MS

@@ -122,9 +122,12 @@ public final class Promotion extends RestoreScenario {
     }
 
     private void checkReplay() {
+        put("/v1/checkouts/late", MANUAL_ORDER);
+        put("/v1/checkouts/charged-back", order("disputed"));
+        steps.await("can_resume");
         captureLate();
         sell("charged-back", "disputed");
-        steps.await("can_fail");
+        expect(put("/v1/checkouts/new", order("new")), "code", "never_made");
         failedRequests.forEach((path, body) -> expect(put(path, body), "code", "never_made"));
         Violation.unless(put(PENDING, PAYOUT).isSuccess(), "the pending payout wasn't booked");
         steps.require("book", "");
@@ -141,7 +144,7 @@ public final class Promotion extends RestoreScenario {
         expect(client.await("GET", FAILED_SINCE, ""), "status", "failed");
         Reply resumed = steps.resume("{\"unsent\": \"send\"}");
         String held = resumed.body().path("overstated").toString();
-        Violation.unless(held.equals("[\"left\",\"orphan\",\"right\"]"), "these sellers are held: %s", held);
+        Violation.unless(held.equals("[]"), "these sellers are held: %s", held);
         expect(client.await("GET", STILL_OWED + "?wait=9", ""), "status", "paid");
 
         client.await("PUT", "/v1/payout-runs/next", "{\"currency\": \"USD\"}");
@@ -162,9 +165,13 @@ public final class Promotion extends RestoreScenario {
                 "late",
                 1000L,
                 "left",
-                0L,
+                400L,
+                "right",
+                1000L,
                 "orphan",
                 0L);
+        expect(put("/v1/checkouts/lost", order("orphan")), "status", "completed");
+        expect(put("/v1/sellers/orphan/payouts/p", PAYOUT), "reason", "insufficient_funds");
         owed.forEach((seller, amount) -> {
             long paid = operations(OperationType.PAYOUT, seller).stream()
                     .mapToLong(OperationRecord::amount)

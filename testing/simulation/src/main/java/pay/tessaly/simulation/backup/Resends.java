@@ -1,8 +1,12 @@
 package pay.tessaly.simulation.backup;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -11,7 +15,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Restores a backup while the gateway still has its keys, many of them spoiled by stored errors. Every checkout that is
- * sent again must be final within a minute, and neither a cancel nor a timeout may undo one that had completed.
+ * sent again must be final within a minute of the resume, and neither a cancel nor a timeout may undo one that had completed.
  */
 public final class Resends extends RestoreScenario {
     private static final int CHECKOUTS = 20;
@@ -34,25 +38,36 @@ public final class Resends extends RestoreScenario {
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(30_000);
         world.machines().forEach(Machine::kill);
-        new RestoreSteps(world).startAndPromote(copy, backup);
-
-        // The searches take longer than the timeouts, also once the new leaders have served for a while.
-        world.time().passMs(SETTLE_MS);
-        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.startAndPromote(copy, backup);
         paths("done").forEach(path -> submit(path, 2));
+
+        // The searches take longer than the timeouts, also once the lost cluster's last request is outwaited.
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
         paths("done").stream()
                 .limit(CHECKOUTS / 2)
                 .forEach(path -> client.insist("POST", path + "/cancel", "", _ -> {}));
-        world.time().passMs(5000);
+        world.time().passMs(SETTLE_MS + 15_000);
         world.gateway().setWeather(Weather.INSTANT);
+        Set<String> halfMade = owners(OperationType.AUTHORIZATION);
+        halfMade.removeAll(owners(OperationType.CAPTURE));
+        steps.resume("{}");
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(SETTLE_MS);
         for (String kind : List.of("done", "spoiled")) {
             for (String path : paths(kind)) {
                 String status = status(path);
-                Violation.unless(status.equals("completed"), "%s is %s a minute after the heal", path, status);
+                String due = halfMade.contains(path) ? "compensated" : "completed";
+                Violation.unless(status.equals(due), "%s is %s a minute after the resume", path, status);
             }
         }
+    }
+
+    private Set<String> owners(OperationType type) {
+        return world.gateway().operations().stream()
+                .filter(each -> each.type() == type)
+                .map(each -> "/v1/checkouts/" + each.checkout())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private static List<String> paths(String kind) {

@@ -54,6 +54,25 @@ record RestoreSteps(World world) {
         }
     }
 
+    /** Books what the feed shows, and waits until the ledger has it. */
+    Reply book() {
+        return requireNone("posting", "book", "");
+    }
+
+    void failUnsent() {
+        requireNone("waiting", "fail", "{\"which\": \"all\"}");
+    }
+
+    private Reply requireNone(String count, String step, String body) {
+        long untilMs = world.time().nowMs() + PATIENCE_MS;
+        Reply reply;
+        do {
+            reply = require(step, body);
+            Violation.unless(world.time().nowMs() < untilMs, "%s never ended: %s", step, reply);
+        } while (reply.number(count) > 0);
+        return reply;
+    }
+
     Reply resume(String body) {
         await("can_resume");
         return require("resume", body);

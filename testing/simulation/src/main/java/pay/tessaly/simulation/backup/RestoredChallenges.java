@@ -41,10 +41,12 @@ public final class RestoredChallenges extends RestoreScenario {
         world.machines().forEach(Machine::kill);
         world.time().passMs(3_600_000);
         pass("late");
-        new RestoreSteps(world).startAndPromote(copy, backup);
-        world.time().passMs(90_000);
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.startAndPromote(copy, backup);
+        steps.await("can_resume");
         expect("charged", "completed");
         expect("shipped", "completed");
+        steps.resume("{}");
         expect("late", "compensated");
         expect("gone", "compensated");
 

@@ -54,13 +54,15 @@ public final class RestoredLegs extends RestoreScenario {
         world.machines().forEach(Machine::kill);
         world.time().passMs(2 * 86_400_000);
         world.gateway().intercept(request -> request.target().contains(":c:delayed:") ? NOTHING_FOUND : null);
-        new RestoreSteps(world).startAndPromote(copy, backup);
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.startAndPromote(copy, backup);
 
         // This one's capture was held up, and shows only after the first searches.
         world.time().afterMs(30_000, () -> world.gateway().intercept(_ -> null));
         List<Reply> sweptEarly = new ArrayList<>();
         client.insist("POST", "/v1/checkouts/delayed/capture", "", sweptEarly::add);
 
+        steps.await("can_resume");
         // Its void is no sign that it was undone.
         expect(post("resent/legs/a/capture", REDUCED), "/legs/0/status", "captured");
         expect(post("resent/legs/c/capture", ""), "/legs/2/status", "captured");
@@ -69,7 +71,9 @@ public final class RestoredLegs extends RestoreScenario {
         expect(client.await("GET", "/v1/checkouts/undone?wait=9", ""), "/status", "compensated");
         // The restored books show this one as untouched, so a job that sweeps up old holds would take all of it.
         expect(post("swept/capture", ""), "/code", "captured_per_leg");
-        // A new capture says nothing of the other legs.
+        // A new capture waits for the resume, since its leg may have been canceled.
+        expect(post("half/legs/c/capture", ""), "/code", "never_made");
+        steps.resume("{}");
         expect(post("half/legs/c/capture", ""), "/legs/2/status", "captured");
         for (String id : List.of("forgotten", "half")) {
             expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");

@@ -157,6 +157,7 @@ public final class Suites {
                     PendingSuites.all(),
                     SupportSuites.all(),
                     HoldSuites.all(),
+                    RestoreSuites.all(),
                     ChallengeSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)

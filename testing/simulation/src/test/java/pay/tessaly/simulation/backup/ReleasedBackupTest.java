@@ -43,7 +43,9 @@ class ReleasedBackupTest {
         assertThat(payable("ann")).isEqualTo(10 * 820 - 700);
         assertThat(payable("bo")).isEqualTo(10 * 500 - 200);
 
-        new RestoreSteps(world).promote();
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.promote();
+        steps.resume("{}");
         assertThat(client.await("PUT", "/v1/checkouts/new?wait=5", SALE).text("status"))
                 .isEqualTo("completed");
         assertThat(client.get("/v1/journal?after=" + CURSOR_AT_BACKUP).findValuesAsString("checkout"))

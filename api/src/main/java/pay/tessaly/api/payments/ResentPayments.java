@@ -1,0 +1,160 @@
+package pay.tessaly.api.payments;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Transfer;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * Takes the requests for checkouts, refunds and payouts, which a restored cluster's books can't judge. One that they would
+ * allow may have failed in the lost history and been made under another id, and one that they would fail may have been made.
+ * So an id that they lack is first searched for at the gateway, and nothing is saved unless its terms agree.
+ */
+public record ResentPayments(Function<Reactor, Gateway> gateways) {
+    /** Like {@link Exchange#write}. */
+    public void write(Exchange exchange, Shard shard, CheckoutCommand.Submit submit, Consumer<Decoder> then) {
+        Order order = submit.order();
+        Runnable asNew = () -> exchange.write(shard, submit, then);
+        var authorization = new OperationRef(OperationRef.Kind.AUTHORIZATION, submit.id(), "", 1);
+        ifUnknown(
+                exchange,
+                shard,
+                submit.id(),
+                asNew,
+                () -> search(exchange, authorization, hold -> hold.isFor(order.total(), order.currency()), asNew, _ -> {
+                    var resent = new RestorationCommand.Resubmit(submit.id(), order);
+                    exchange.requireLevel(resent.since());
+                    exchange.write(shard, resent, then);
+                }));
+    }
+
+    /** Like {@link Exchange#write}. */
+    public void write(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
+        OperationRef ref = transfer.firstAttempt();
+        Runnable asNew = () -> exchange.write(shard, transfer, then);
+        // The books may have the row of a payout that the search misses.
+        Runnable ifUntraced = () -> writeUnlessItFails(exchange, shard, transfer.unlessItFails(), then, asNew);
+        Consumer<GatewayOperation> ifShown =
+                shown -> writeUnlessItFails(exchange, shard, booking(transfer, shown), then, () -> {
+                    if (shown.traceStatus() != Trace.Status.DECLINED) {
+                        throw Problem.unavailable(
+                                "the gateway took this before the restore, and the books have yet to catch up;"
+                                        + " send it again under the same id, a refund after its checkout");
+                    }
+                    if (!RecoveryStage.of(exchange.placement()).hasResumed()) {
+                        throw Problem.of(Verdict.NEVER_MADE);
+                    }
+                    asNew.run();
+                });
+        ifUnknown(
+                exchange,
+                shard,
+                Saga.key(ref.owner(), ref.part()),
+                asNew,
+                () -> search(exchange, ref, shown -> hasTermsOf(transfer, shown), ifUntraced, ifShown));
+    }
+
+    private static boolean hasTermsOf(Transfer transfer, GatewayOperation shown) {
+        return transfer instanceof LedgerCommand.PayOut payout
+                ? shown.isFor(payout.amount(), payout.currency())
+                : shown.amount() == ((CheckoutCommand.AskRefund) transfer).amount();
+    }
+
+    private static Command booking(Transfer transfer, GatewayOperation shown) {
+        return transfer instanceof CheckoutCommand.AskRefund refund
+                ? new RestorationCommand.BookRefund(refund, shown.parent(), shown.id(), shown.traceStatus())
+                : new LedgerCommand.BookPayOut(
+                        (LedgerCommand.PayOut) transfer,
+                        shown.traceStatus() == Trace.Status.SUCCEEDED ? shown.id() : "");
+    }
+
+    private static void ifUnknown(Exchange exchange, Shard shard, String key, Runnable ifKnown, Runnable ifUnknown) {
+        if (RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
+            ifKnown.run();
+            return;
+        }
+        exchange.reactor()
+                .router()
+                .read(
+                        shard.id(),
+                        new Query.Find(key, Query.Until.NOW, 0),
+                        0,
+                        answer ->
+                                exchange.run(() -> (verdict(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));
+    }
+
+    private static void writeUnlessItFails(
+            Exchange exchange, Shard shard, Command command, Consumer<Decoder> then, Runnable ifItFails) {
+        exchange.requireLevel(command.since());
+        exchange.reactor()
+                .router()
+                .write(
+                        shard.id(),
+                        command,
+                        ok -> verdict(ok) != Verdict.OK,
+                        answer -> exchange.run(() -> {
+                            if (verdict(answer) == Verdict.WOULD_FAIL) {
+                                ifItFails.run();
+                            } else {
+                                then.accept(Exchange.open(answer));
+                            }
+                        }));
+    }
+
+    private static Verdict verdict(Answer answer) {
+        return Exchange.body(answer).choice(Verdict.ALL);
+    }
+
+    /** Until the resume, a request with no trace is refused for good, or a client's retries would make it afterwards. */
+    private void search(
+            Exchange exchange,
+            OperationRef ref,
+            Predicate<GatewayOperation> hasTerms,
+            Runnable ifNew,
+            Consumer<GatewayOperation> ifShown) {
+        RecoveryStage stage = RecoveryStage.of(exchange.placement());
+        if (stage == RecoveryStage.STANDBY) {
+            throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
+        }
+        boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
+        Gateway gateway = gateways.apply(exchange.reactor());
+        gateway.searchAny(
+                ref,
+                (GatewayResult gatewayResult, List<GatewayOperation> found) -> exchange.run(() -> {
+                    if (!found.isEmpty()) {
+                        ifShown.accept(found.stream()
+                                .filter(hasTerms)
+                                .max(GatewayOperation.FURTHEST_LAST)
+                                .orElseThrow(() -> Problem.of(Verdict.ID_REUSED)));
+                    } else if (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND) {
+                        throw Problem.unavailable(
+                                "the cluster was restored, and can't yet tell whether this was made before");
+                    } else if (stage.hasResumed()) {
+                        ifNew.run();
+                    } else {
+                        throw Problem.of(Verdict.ofUntraced(gateway.profile().promisesBounds()));
+                    }
+                }));
+    }
+}

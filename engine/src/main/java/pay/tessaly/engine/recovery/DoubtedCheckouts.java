@@ -1,0 +1,236 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.ShardFeed;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Restoration;
+import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+
+/**
+ * Reads the record of each checkout that is {@link Restoration in doubt}, and commits what it shows. A record is whole once
+ * the lost cluster's last request shows in the search, and its rows have become breaks. A parked hold is read only when a
+ * request, its deadline or a row concerns it. Nothing is saved before that commit, so the next leader reads it all again.
+ */
+final class DoubtedCheckouts {
+    private static final int MAX_READS = 128;
+    private static final long AGAIN_MS = 5000;
+
+    private record Row(Movement movement, OperationRef ref) {}
+
+    private final Reactor reactor;
+    private final Leader leader;
+    private final Orchestrator shard;
+    private final ShardFeed feed;
+    private final Searches searches;
+    private final SincePromotion sincePromotion;
+    private final Consumer<GatewayCall> takeOver;
+    private final References references;
+
+    /** From when each is first met in doubt, until its open calls are taken over. */
+    private final Set<String> reading = new LinkedHashSet<>();
+
+    private final ArrayDeque<String> unread = new ArrayDeque<>();
+
+    /** Until the resume, a lost refund is left to its client, who also has its note. */
+    private final List<RestorationCommand.BookRefund> leftToClients = new ArrayList<>();
+
+    private @Nullable LostRows lostRows;
+    private boolean hasAllRows;
+    private boolean proposedBegin;
+    private boolean resumed;
+    private int reads;
+
+    /** @param takeOver gets the calls that are open once a checkout is no longer in doubt */
+    DoubtedCheckouts(
+            Reactor reactor,
+            Leader leader,
+            Orchestrator shard,
+            ShardFeed feed,
+            Searches searches,
+            SincePromotion sincePromotion,
+            Consumer<GatewayCall> takeOver) {
+        this.reactor = reactor;
+        this.leader = leader;
+        this.shard = shard;
+        this.feed = feed;
+        this.searches = searches;
+        this.sincePromotion = sincePromotion;
+        this.takeOver = takeOver;
+        references = new References(reactor.view().placement().clusterName());
+        if (awaitsBegin()) {
+            begin();
+        }
+    }
+
+    /** It follows the entry that raises the shard's level, and comes before any late fact. */
+    private void begin() {
+        Placement placement = reactor.view().placement();
+        if (!proposedBegin
+                && placement.featureLevel().atLeast(FeatureLevel.V0_4)
+                && !shard.ownership().isFilling()) {
+            proposedBegin = true;
+            leader.propose(new RestorationCommand.Begin(placement.clusterId()));
+        }
+    }
+
+    /** Whether the shard has yet to commit that it was restored. Until then, every open checkout is in doubt. */
+    boolean awaitsBegin() {
+        Placement placement = reactor.view().placement();
+        return !RecoveryStage.of(placement).hasResumed() && !shard.restoration().hasBegunIn(placement.clusterId());
+    }
+
+    private boolean doubts(Checkout checkout) {
+        return shard.restoration().doubts(checkout) || (Restoration.isUnsettled(checkout) && awaitsBegin());
+    }
+
+    /** Whether the checkout is in doubt. If so, its record will be read. */
+    boolean isLookingUp(String id) {
+        if (reading.contains(id)) {
+            return true;
+        }
+        boolean isDoubted =
+                shard.ownership().owns(id) && shard.find(id) instanceof Checkout checkout && doubts(checkout);
+        if (isDoubted) {
+            reading.add(id);
+            unread.add(id);
+        }
+        return isDoubted;
+    }
+
+    /** How many are waiting to be read. It is at least 1 while there may be more. */
+    int count() {
+        return Math.max(reading.size(), hasAllRows && !awaitsBegin() ? 0 : 1);
+    }
+
+    /** Null until every open break has been read. */
+    @Nullable
+    List<Break> losses(int afterNumber, int limit) {
+        return lostRows != null && lostRows.readOn() ? lostRows.losses(afterNumber, limit) : null;
+    }
+
+    /** The command that ends the doubt opens and settles many calls, so only those that it leaves open are taken over. */
+    void changed(String id) {
+        if (reading.contains(id)) {
+            leader.later(0, () -> releaseIfKnown(id));
+        }
+    }
+
+    private void releaseIfKnown(String id) {
+        if (shard.find(id) instanceof Checkout checkout && !doubts(checkout) && reading.remove(id)) {
+            checkout.forEachOpenCall(takeOver);
+        }
+    }
+
+    void tick() {
+        Placement placement = reactor.view().placement();
+        if (awaitsBegin()) {
+            begin();
+            return;
+        }
+        if (!resumed && RecoveryStage.of(placement).hasResumed()) {
+            resumed = true;
+            leftToClients.forEach(leader::propose);
+            leftToClients.clear();
+            List.copyOf(reading).forEach(this::releaseIfKnown);
+        }
+        if (lostRows == null) {
+            lostRows = new LostRows(feed.breaks(), this::isLookingUp);
+        }
+        hasAllRows = lostRows.readOn();
+        readSome();
+    }
+
+    /** The resume waited for the feed. */
+    private boolean isRecordWhole() {
+        long feedLagMs = reactor.loop().nowMs() - feed.judgedUpToMs();
+        return hasAllRows
+                && sincePromotion.isOutwaited()
+                && (resumed || RecoveryStatus.hasJudgedAll(feedLagMs, sincePromotion.ms()));
+    }
+
+    private void readSome() {
+        while (reads < MAX_READS
+                && !unread.isEmpty()
+                && isRecordWhole()
+                && leader.backlogMs() <= StateMachineExtension.YIELD_AT_BACKLOG_MS) {
+            String id = unread.remove();
+            if (shard.find(id) instanceof Checkout checkout && doubts(checkout)) {
+                reads++;
+                new RecordSearch(checkout, searches)
+                        .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
+                            reads--;
+                            commit(checkout, record);
+                            readSome();
+                        });
+            }
+        }
+    }
+
+    /** A row that the search doesn't show proves that the search is behind. */
+    private void commit(Checkout checkout, RecordSearch record) {
+        String id = checkout.key();
+        if (lostRows == null
+                || !lostRows.readOn()
+                || !ownRows(checkout).stream().allMatch(row -> record.shows(row.ref, row.movement.id()))) {
+            leader.later(AGAIN_MS, () -> unread.add(id));
+            return;
+        }
+        List<ReconcileCommand.TakeBack> facts = new ArrayList<>();
+        List<RestorationCommand.BookRefund> refunds = new ArrayList<>();
+        for (Row row : rowsOf(id)) {
+            if (row.movement.type().isLateFact()) {
+                facts.add(new ReconcileCommand.TakeBack(row.movement, row.ref));
+            } else if (row.ref.kind() == Kind.REFUND) {
+                (resumed ? refunds : leftToClients)
+                        .add(RestorationCommand.BookRefund.ofRow(
+                                row.ref, row.movement.amount(), row.movement.parent(), row.movement.id()));
+            }
+        }
+        leader.propose(StateMachineExtension.addressed(
+                StateMachineExtension.RECONCILIATION,
+                new ReconcileCommand.Reinstate(id, record.traces(), refunds, facts)));
+        if (record.mayHaveSpareHold()) {
+            leader.propose(new CheckoutCommand.WatchHold(id));
+        }
+    }
+
+    /** Those of its captures and reversals. */
+    private List<Row> ownRows(Checkout checkout) {
+        return rowsOf(checkout.key()).stream()
+                .filter(row -> !row.movement.type().isLateFact()
+                        && (row.ref.kind() == Kind.CAPTURE || row.ref.kind() == Kind.REVERSAL)
+                        && checkout.order().legOf(row.ref.part()) >= 0)
+                .toList();
+    }
+
+    private List<Row> rowsOf(String id) {
+        List<Row> rows = new ArrayList<>();
+        for (Break found : lostRows == null ? List.<Break>of() : lostRows.of(id)) {
+            OperationRef ref = references.parse(found.difference().reference());
+            if (ref != null) {
+                rows.add(new Row(found.difference().either(), ref));
+            }
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,164 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
+
+/**
+ * Keeps each call from the {@link CallDispatcher} until the gateway shows its operation, or an operator resumes the cluster.
+ * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup.
+ */
+final class HeldCalls {
+    private static final long SEARCH_AGAIN_MS = 5000;
+
+    private final Reactor reactor;
+    private final Leader leader;
+    private final CallDispatcher dispatcher;
+    private final Searches searches;
+    private final Predicate<OperationRef> isOutdated;
+    private final Map<OperationRef, GatewayCall> held = new LinkedHashMap<>();
+
+    /** Those that an earlier leader of this cluster may have sent too. */
+    private final Set<OperationRef> inherited = new HashSet<>();
+
+    /** Those that the lost cluster never made, and no longer can. */
+    private final Set<OperationRef> provedUnsent = new HashSet<>();
+
+    /** Those whose end is proposed. They are never sent. */
+    private final Set<OperationRef> ending = new HashSet<>();
+
+    HeldCalls(
+            Reactor reactor,
+            Leader leader,
+            CallDispatcher dispatcher,
+            Searches searches,
+            Predicate<OperationRef> isOutdated) {
+        this.reactor = reactor;
+        this.leader = leader;
+        this.dispatcher = dispatcher;
+        this.searches = searches;
+        this.isOutdated = isOutdated;
+    }
+
+    void add(GatewayCall call, boolean isInherited) {
+        OperationRef ref = call.ref();
+        if (isInherited) {
+            inherited.add(ref);
+        } else if (isTransfer(ref)) {
+            dispatcher.briefings().holdUnsent(ref);
+        }
+        if (hasResumed()) {
+            handOver(call);
+        } else {
+            held.put(ref, call);
+            search(call);
+        }
+    }
+
+    /** A refund or payout is searched for until the end, since an operator decides by its absence. */
+    private void search(GatewayCall call) {
+        OperationRef ref = call.ref();
+        searches.find(ref, () -> held.containsKey(ref) && !ending.contains(ref), result -> {
+            if (!result.operations().isEmpty()) {
+                handOver(call);
+                return;
+            }
+            if (result.isFinal()) {
+                provedUnsent.add(ref);
+                withdrawIfOutdated(ref);
+            }
+            if (!result.isFinal() || isTransfer(ref)) {
+                leader.later(SEARCH_AGAIN_MS, () -> search(call));
+            }
+        });
+    }
+
+    /** A late fact has lowered the call's amount. */
+    void withdrawIfOutdated(OperationRef ref) {
+        if (provedUnsent.contains(ref) && isOutdated.test(ref)) {
+            end(ref, Outcome.Result.KEY_DEAD);
+        }
+    }
+
+    private void end(OperationRef ref, Outcome.Result result) {
+        if (ending.add(ref)) {
+            leader.propose(Command.settle(new Outcome(ref, result, "")));
+        }
+    }
+
+    private void handOver(GatewayCall call) {
+        Placement placement = reactor.view().placement();
+        long backupAtMs = RecoveryStage.of(placement) == RecoveryStage.LIVE
+                ? Long.MAX_VALUE
+                : RecoveryStage.backupAtMs(placement);
+        var aged = new GatewayCall(
+                call.ref(),
+                Math.min(call.sinceMs(), backupAtMs),
+                call.amount(),
+                call.currency(),
+                call.subject(),
+                call.reason());
+        if (inherited.contains(call.ref())) {
+            dispatcher.inherit(aged);
+        } else {
+            dispatcher.inheritFromLostCluster(aged);
+        }
+        settled(call.ref());
+    }
+
+    /** The refunds and payouts that the gateway hasn't shown, in the order of their keys. */
+    Stream<GatewayCall> unsent() {
+        return held.values().stream()
+                .filter(call -> isTransfer(call.ref()))
+                .sorted(Comparator.comparing(call -> keyOf(call.ref())));
+    }
+
+    /** Fails a refund or payout, if it is proved that it was never made. */
+    void failIfProved(OperationRef ref) {
+        if (provedUnsent.contains(ref)) {
+            end(ref, Outcome.Result.DECLINED);
+        }
+    }
+
+    static String keyOf(OperationRef transfer) {
+        return Saga.key(transfer.owner(), transfer.part());
+    }
+
+    static boolean isTransfer(OperationRef ref) {
+        return ref.kind() == Kind.REFUND || ref.kind() == Kind.PAYOUT;
+    }
+
+    void settled(OperationRef ref) {
+        held.remove(ref);
+        inherited.remove(ref);
+        provedUnsent.remove(ref);
+        ending.remove(ref);
+    }
+
+    void tick() {
+        if (!held.isEmpty() && hasResumed()) {
+            List.copyOf(held.values()).stream()
+                    .filter(call -> !ending.contains(call.ref()))
+                    .forEach(this::handOver);
+        }
+    }
+
+    private boolean hasResumed() {
+        return RecoveryStage.of(reactor.view().placement()).hasResumed();
+    }
+}

@@ -1,0 +1,184 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.SpareHolds;
+import pay.tessaly.money.checkout.Challenge;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.LegTerms;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+
+/** Reads one checkout's whole record at the gateway, and picks the operations that are its own. */
+final class RecordSearch {
+    /** An attempt that met a stored error left no operation, so this many after the last that did are searched for too. */
+    private static final int ATTEMPTS_BEYOND = 8;
+
+    private final Checkout checkout;
+    private final Order order;
+    private final Searches searches;
+    private final Map<OperationRef, List<GatewayOperation>> found = new HashMap<>();
+    private int unanswered;
+
+    RecordSearch(Checkout checkout, Searches searches) {
+        this.checkout = checkout;
+        this.searches = searches;
+        order = checkout.order();
+    }
+
+    /**
+     * Searches in rounds, since each round's answers say what else there may be.
+     *
+     * @param inFeed those of its captures and reversals that have a row
+     */
+    void start(List<OperationRef> inFeed, Consumer<RecordSearch> then) {
+        List<OperationRef> due =
+                wanted(inFeed).distinct().filter(ref -> !found.containsKey(ref)).toList();
+        unanswered = due.size();
+        if (due.isEmpty()) {
+            then.accept(this);
+        }
+        for (OperationRef ref : due) {
+            searches.find(ref, () -> true, result -> {
+                found.put(ref, result.operations());
+                if (--unanswered == 0) {
+                    start(inFeed, then);
+                }
+            });
+        }
+    }
+
+    private Stream<OperationRef> wanted(List<OperationRef> inFeed) {
+        List<OperationRef> refs = new ArrayList<>(inFeed);
+        refs.add(ref(Kind.AUTHORIZATION, "", 1));
+        refs.add(ref(Kind.VOID, "", 1));
+        if (checkout.steps().authorization().isOpen()) {
+            holds().forEach(hold -> refs.add(SpareHolds.voidOf(checkout.key(), hold.id())));
+        }
+        boolean isUndone = found.entrySet().stream()
+                .anyMatch(each -> isUndoing(each.getKey()) && !each.getValue().isEmpty());
+        for (int leg = 0; leg < order.legCount(); leg++) {
+            String seller = order.legs().get(leg).seller();
+            refs.add(ref(Kind.CAPTURE, seller, 1));
+            if (!shown(ref(Kind.CAPTURE, seller, 1)).isEmpty()) {
+                int last = Math.max(
+                        checkout.steps().reversal(leg).attempt(),
+                        reversals(seller).mapToInt(OperationRef::attempt).max().orElse(0));
+                IntStream.rangeClosed(1, Math.max(1, last) + (isUndone && !isReversed(seller) ? ATTEMPTS_BEYOND : 0))
+                        .forEach(attempt -> refs.add(ref(Kind.REVERSAL, seller, attempt)));
+            }
+        }
+        return refs.stream();
+    }
+
+    private boolean isUndoing(OperationRef ref) {
+        return (ref.kind() == Kind.VOID && ref.part().isEmpty()) || ref.kind() == Kind.REVERSAL;
+    }
+
+    private boolean isReversed(String seller) {
+        return reversals(seller)
+                .flatMap(ref -> shown(ref).stream())
+                .anyMatch(each -> each.traceStatus() == Trace.Status.SUCCEEDED);
+    }
+
+    private Stream<OperationRef> reversals(String seller) {
+        return found.keySet().stream()
+                .filter(ref -> ref.kind() == Kind.REVERSAL
+                        && ref.part().equals(seller)
+                        && !shown(ref).isEmpty())
+                .sorted(Comparator.comparingInt(OperationRef::attempt));
+    }
+
+    /** Whether the search has shown this operation, be it the checkout's own or not. */
+    boolean shows(OperationRef ref, String operation) {
+        return shown(ref).stream().anyMatch(each -> each.id().equals(operation));
+    }
+
+    /** Whether the gateway may have a hold that the checkout doesn't use. */
+    boolean mayHaveSpareHold() {
+        return holds().count() != 1;
+    }
+
+    List<Trace> traces() {
+        OperationRef authorization = ref(Kind.AUTHORIZATION, "", 1);
+        List<Trace> traces = new ArrayList<>();
+        GatewayOperation hold = ownHold().orElse(null);
+        if (hold != null) {
+            traces.add(hold.trace(authorization));
+        } else if (holds().findAny().isPresent()) {
+            // It turned up after its key was given up, and was released.
+            traces.add(new Trace(authorization, "", Trace.Status.DECLINED, order.total(), "", ""));
+        }
+        String holdId = hold == null ? knownHold() : hold.id();
+        add(ref(Kind.VOID, "", 1), each -> each.parent().equals(holdId), traces);
+        for (Order.Leg leg : order.legs()) {
+            Optional<GatewayOperation> capture = add(
+                    ref(Kind.CAPTURE, leg.seller(), 1),
+                    each -> each.parent().equals(holdId)
+                            && (each.amount() == leg.split().amount() || LegTerms.ofLabel(each.reason()) != null),
+                    traces);
+            capture.ifPresent(parent -> reversals(leg.seller())
+                    .forEach(ref -> add(
+                            ref,
+                            each -> each.parent().equals(parent.id()) && each.amount() <= parent.amount(),
+                            traces)));
+        }
+        return traces;
+    }
+
+    private Optional<GatewayOperation> add(OperationRef ref, Predicate<GatewayOperation> isOwn, List<Trace> traces) {
+        Optional<GatewayOperation> own = shown(ref).stream().filter(isOwn).max(GatewayOperation.FURTHEST_LAST);
+        own.ifPresent(each -> traces.add(each.trace(ref)));
+        return own;
+    }
+
+    /** A gateway that dropped a key may have made two. The checkout's is the one that it went on with. */
+    private Optional<GatewayOperation> ownHold() {
+        Step step = checkout.steps().authorization();
+        if (!step.isOpen() || checkout.awaitsShopper()) {
+            return holds().filter(each -> each.id().equals(knownHold())).findFirst();
+        }
+        return holds().filter(each ->
+                        shown(SpareHolds.voidOf(checkout.key(), each.id())).isEmpty())
+                .max(Comparator.<GatewayOperation, Boolean>comparing(each -> hasChild(each, Kind.VOID))
+                        .thenComparing(each -> hasChild(each, Kind.CAPTURE))
+                        .thenComparing(GatewayOperation.FURTHEST_LAST));
+    }
+
+    private String knownHold() {
+        Challenge challenge = checkout.challenge();
+        return challenge == null ? checkout.steps().authorization().operation() : challenge.operation();
+    }
+
+    private boolean hasChild(GatewayOperation hold, Kind kind) {
+        return found.entrySet().stream()
+                .filter(each -> each.getKey().kind() == kind)
+                .flatMap(each -> each.getValue().stream())
+                .anyMatch(child -> child.parent().equals(hold.id()));
+    }
+
+    private Stream<GatewayOperation> holds() {
+        return shown(ref(Kind.AUTHORIZATION, "", 1)).stream()
+                .filter(each -> each.isFor(order.total(), order.currency()));
+    }
+
+    private List<GatewayOperation> shown(OperationRef ref) {
+        return found.getOrDefault(ref, List.of());
+    }
+
+    private OperationRef ref(Kind kind, String part, int attempt) {
+        return new OperationRef(kind, checkout.key(), part, attempt);
+    }
+}

@@ -1,0 +1,60 @@
+package pay.tessaly.engine.recovery;
+
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.Gateway;
+
+/**
+ * How long ago the lost cluster stopped, at least, by one leader's steady clock. The first leader to have outwaited its
+ * last request says so in the settings, so that no later one waits again.
+ */
+final class SincePromotion {
+    /** By when the lost cluster's last request has run, and shows even in a search that lags 30 s. */
+    private static final long PROOF_AFTER_MS = 65_000;
+
+    private static final long SAVE_EVERY_MS = 5000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Reactor reactor;
+    private final Gateway gateway;
+    private long promotedMs = NEVER;
+    private long saveDueMs = Long.MIN_VALUE;
+
+    SincePromotion(Reactor reactor, Gateway gateway) {
+        this.reactor = reactor;
+        this.gateway = gateway;
+    }
+
+    /** A slower gateway's extra time doesn't count. */
+    long ms() {
+        Placement placement = reactor.view().placement();
+        RecoveryStage stage = RecoveryStage.of(placement);
+        long nowMs = reactor.loop().nowMs();
+        long extraMs = gateway.profile().extraWaitMs();
+        if (RecoveryStage.isOutwaited(placement)) {
+            promotedMs = Math.min(promotedMs, nowMs - extraMs - PROOF_AFTER_MS);
+        } else if (stage == RecoveryStage.REPLAYING && placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
+            promotedMs = Math.min(promotedMs, nowMs);
+        }
+        return promotedMs == NEVER ? 0 : Math.max(0, nowMs - promotedMs - extraMs);
+    }
+
+    /** Whether a search that starts now shows all that the lost cluster asked for. */
+    boolean isOutwaited() {
+        return ms() >= PROOF_AFTER_MS;
+    }
+
+    void tick() {
+        Placement placement = reactor.view().placement();
+        long nowMs = reactor.loop().nowMs();
+        if (isOutwaited() && nowMs >= saveDueMs && !RecoveryStage.isOutwaited(placement)) {
+            saveDueMs = nowMs + SAVE_EVERY_MS;
+            var news = new DirectoryCommand.Configure(
+                    reactor.loop().random().nextLong(), RecoveryStage.OUTWAITED, Long.toString(placement.clusterId()));
+            reactor.router().write(Shard.DIRECTORY_ID, news, _ -> {});
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package pay.tessaly.money.checkout;
+
+import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.checkout.Checkout.Phase;
+import pay.tessaly.money.checkout.Checkout.Reason;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Step;
+
+/**
+ * Gives a checkout the outcome that its whole record at the gateway shows. A step with no {@link Trace} was never made.
+ *
+ * <ul>
+ *   <li>A void or a reversal shows that it was undone, and why. Only the void of legs that ended alone doesn't.
+ *   <li>Otherwise it is sold if every capture was made, whatever became of them later.
+ *   <li>An authorization or capture that was due and never made stays so. The lost cluster can't have shown that
+ *       checkout or leg as sold, but may have shown it as failed.
+ * </ul>
+ *
+ * @param traces at most one for each step, apart from reversals
+ */
+record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
+    /** Takes the authorization and the captures. One with reversals is kept from ending, as by an entry, until {@link #end}. */
+    void begin() {
+        checkout.unposted += hasReversals() ? 1 : 0;
+        Step authorization = steps().authorization();
+        Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
+        Trace voiding = find(Kind.VOID, NO_LEG);
+        if (checkout.awaitsShopper() && traces.stream().allMatch(each -> each.equals(hold))) {
+            // The wait has its own rules for how the shopper did.
+            return;
+        }
+        if (authorization.isOpen() && hold == null) {
+            undo(Reason.TIMED_OUT);
+        } else if (authorization.isOpen() && hold != null && !hold.wasMade()) {
+            if (voiding != null) {
+                undo(reasonOf(voiding));
+            } else if (hold.status() == Trace.Status.DECLINED) {
+                undo(Reason.AUTHORIZATION_DECLINED);
+            }
+        } else if (checkout.phase() != Phase.UNDOING && hasLegsThatEndAlone(voiding)) {
+            endLegs(voiding);
+        } else {
+            captureOrUndo();
+        }
+    }
+
+    private boolean hasLegsThatEndAlone(@Nullable Trace voiding) {
+        boolean isShown = traces.stream().anyMatch(each -> LegTerms.ofLabel(each.reason()) != null)
+                || (voiding != null && voiding.reason().equals(PerLeg.LEGS_ENDED));
+        return checkout.perLeg() != null || (isShown && checkout.awaitsCaptureRequest());
+    }
+
+    private void captureOrUndo() {
+        Trace sign = traces.stream()
+                .filter(each -> each.ref().kind() == Kind.VOID || each.ref().kind() == Kind.REVERSAL)
+                .findFirst()
+                .orElse(null);
+        checkout.captureAsked |=
+                checkout.order().manualCapture() && legs().anyMatch(leg -> find(Kind.CAPTURE, leg) != null);
+        if (sign != null || checkout.phase() == Phase.UNDOING) {
+            undo(sign == null ? checkout.reason() : reasonOf(sign));
+        } else if (!checkout.awaitsCaptureRequest() && !legs().allMatch(this::isCapturedOrPending)) {
+            undo(legs().anyMatch(this::isDeclined) ? Reason.CAPTURE_DECLINED : Reason.TIMED_OUT);
+        } else {
+            settleHold();
+            if (checkout.phase() == Phase.HELD && checkout.captureAsked) {
+                checkout.advance(context);
+            }
+            legs().forEach(leg -> settle(Kind.CAPTURE, leg));
+        }
+    }
+
+    private boolean isCapturedOrPending(int leg) {
+        return steps().capture(leg).hasSucceeded() || (find(Kind.CAPTURE, leg) != null && !isDeclined(leg));
+    }
+
+    private boolean isDeclined(int leg) {
+        Trace capture = find(Kind.CAPTURE, leg);
+        return capture != null && capture.status() == Trace.Status.DECLINED;
+    }
+
+    /** A void shows that no leg was left waiting, but not whether one was canceled or expired. */
+    private void endLegs(@Nullable Trace voiding) {
+        settleHold();
+        legs().forEach(leg -> {
+            Trace capture = find(Kind.CAPTURE, leg);
+            LegTerms terms = capture == null ? null : LegTerms.ofLabel(capture.reason());
+            if (terms != null) {
+                PerLeg.capture(checkout, sellerOf(leg), terms, context);
+            }
+        });
+        PerLeg legs = checkout.perLeg();
+        if (voiding != null && legs != null && hadExpired(voiding)) {
+            legs.expire(context);
+            checkout.advance(context);
+        } else if (voiding != null) {
+            checkout.waitingLegs().forEach(leg -> PerLeg.cancel(checkout, leg.seller(), context));
+        }
+        boolean soldNothing = voiding != null && !voiding.reason().equals(PerLeg.LEGS_ENDED);
+        legs().forEach(leg -> {
+            Trace capture = find(Kind.CAPTURE, leg);
+            if (capture == null) {
+                settleUnmade(Kind.CAPTURE, leg, Outcome.Result.DECLINED);
+            } else if (soldNothing) {
+                // It may have a row, if its failure overtook its success.
+                checkout.settle(capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, leg)), context);
+            } else {
+                settle(Kind.CAPTURE, leg);
+            }
+        });
+        if (voiding != null && checkout.phase() == Phase.UNDOING) {
+            steps().reason = reasonOf(voiding);
+        }
+    }
+
+    private boolean hadExpired(Trace voiding) {
+        return reasonOf(voiding) == Reason.TIMED_OUT
+                || (!voiding.reason().equals("canceled") && context.nowMs() >= checkout.deadlineMs);
+    }
+
+    private void settleHold() {
+        Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
+        if (checkout.awaitsShopper() && hold != null) {
+            checkout.endWait(hold.outcome(steps().authorization().attempt()), context);
+        } else {
+            settle(Kind.AUTHORIZATION, NO_LEG);
+        }
+    }
+
+    /** The steps are set before the saga advances, or it would open calls that the lost cluster never had. */
+    private void undo(Reason why) {
+        checkout.giveUp(why, context);
+        checkout.capturesInDoubt = false;
+        steps().abandonChallenge(context);
+        Step authorization = steps().authorization();
+        Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
+        boolean isVoided = find(Kind.VOID, NO_LEG) != null;
+        if (hold != null && (isVoided || hold.status() != Trace.Status.PENDING)) {
+            authorization.settle(hold.outcome(authorization.attempt()), context.nowMs());
+        } else if (hold == null) {
+            authorization.settle(unmade(Kind.AUTHORIZATION, NO_LEG, Outcome.Result.DECLINED), context.nowMs());
+        }
+        if (isVoided && steps().voiding().isUnused()) {
+            steps().voiding().open(checkout.createdAtMs);
+        }
+        legs().forEach(this::undoCapture);
+        checkout.advance(context);
+    }
+
+    private void undoCapture(int leg) {
+        Step capture = steps().capture(leg);
+        Trace shown = find(Kind.CAPTURE, leg);
+        if (shown == null) {
+            if (capture.isOpen()) {
+                capture.waive();
+            }
+        } else {
+            if (capture.isUnused()) {
+                capture.open(checkout.createdAtMs);
+            }
+            if (shown.status() != Trace.Status.PENDING) {
+                capture.settle(shown.outcome(capture.attempt()), context.nowMs());
+            }
+        }
+        Step reversal = steps().reversal(leg);
+        if (reversal.isReduced()) {
+            context.clawbacks().review(checkout, leg, false, context);
+        }
+        Trace first = find(Kind.REVERSAL, leg);
+        if (first != null && capture.hasSucceeded() && reversal.isUnused()) {
+            checkout.post(EntryKind.CAPTURE_HELD, leg, capture, context);
+            reopen(leg, first);
+        }
+    }
+
+    /**
+     * Takes one attempt at a reversal, unless the saga has got past it.
+     *
+     * @param stands whether it was made and hasn't failed since, which makes every later attempt needless
+     */
+    void reverse(Trace attempt, boolean stands) {
+        int leg = checkout.order().legOf(attempt.ref().part());
+        Step reversal = steps().reversal(leg);
+        int nextAttempt = reversal.attempt() + (reversal.isOpen() ? 0 : 1);
+        boolean isPast = nextAttempt > attempt.ref().attempt() && !stands;
+        if (checkout.phase() == Phase.UNDOING && !reversal.isUnused() && !reversal.hasSucceeded() && !isPast) {
+            reopen(leg, attempt);
+            if (attempt.status() != Trace.Status.PENDING) {
+                checkout.settle(attempt.outcome(reversal.attempt()), context);
+            }
+        }
+    }
+
+    /** A chargeback may have lowered the attempt's amount. */
+    private void reopen(int leg, Trace attempt) {
+        Step reversal = steps().reversal(leg);
+        long withheld = checkout.sold(leg).split().amount() - attempt.amount();
+        long withheldNext = reversal.withheldNext();
+        reversal.withhold(withheld);
+        while (!reversal.isOpen() || reversal.attempt() < attempt.ref().attempt() || reversal.withheld() != withheld) {
+            reversal.open(checkout.createdAtMs);
+        }
+        reversal.withhold(withheldNext);
+    }
+
+    /** Follows the late facts. A reversal that was never sent leaves out what they have given the shopper back. */
+    void end() {
+        legs().forEach(leg -> {
+            Step reversal = steps().reversal(leg);
+            boolean isPending = traces.stream()
+                    .anyMatch(each -> isOf(each, Kind.REVERSAL, leg) && each.status() == Trace.Status.PENDING);
+            if (!isPending && reversal.isOutdated()) {
+                settleUnmade(Kind.REVERSAL, leg, Outcome.Result.KEY_DEAD);
+            }
+        });
+        settle(Kind.VOID, NO_LEG);
+        if (hasReversals()) {
+            checkout.unposted--;
+            checkout.advance(context);
+        }
+    }
+
+    private boolean hasReversals() {
+        return traces.stream().anyMatch(each -> each.ref().kind() == Kind.REVERSAL);
+    }
+
+    private void settle(Kind kind, int leg) {
+        Trace shown = find(kind, leg);
+        if (shown != null && shown.status() != Trace.Status.PENDING) {
+            checkout.settle(shown.outcome(attemptOf(kind, leg)), context);
+        }
+    }
+
+    private void settleUnmade(Kind kind, int leg, Outcome.Result result) {
+        checkout.settle(unmade(kind, leg, result), context);
+    }
+
+    private Outcome unmade(Kind kind, int leg, Outcome.Result result) {
+        return new Outcome(new OperationRef(kind, checkout.key(), sellerOf(leg), attemptOf(kind, leg)), result, "");
+    }
+
+    private int attemptOf(Kind kind, int leg) {
+        Step step = steps().find(kind, leg);
+        return step == null ? 0 : step.attempt();
+    }
+
+    /** The first release gave the gateway no reason. */
+    private static Reason reasonOf(Trace undoing) {
+        return Reason.ALL.stream()
+                .filter(reason -> reason != Reason.NONE && reason.name().equalsIgnoreCase(undoing.reason()))
+                .findFirst()
+                .orElse(Reason.CANCELED);
+    }
+
+    private @Nullable Trace find(Kind kind, int leg) {
+        return traces.stream().filter(each -> isOf(each, kind, leg)).findFirst().orElse(null);
+    }
+
+    private boolean isOf(Trace trace, Kind kind, int leg) {
+        return trace.ref().kind() == kind && trace.ref().part().equals(sellerOf(leg));
+    }
+
+    private String sellerOf(int leg) {
+        return leg == NO_LEG ? "" : checkout.order().legs().get(leg).seller();
+    }
+
+    private IntStream legs() {
+        return IntStream.range(0, checkout.order().legCount());
+    }
+
+    private CheckoutSteps steps() {
+        return checkout.steps;
+    }
+}

@@ -1,0 +1,216 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * What a checkout shard knows of its restores. The lost cluster may have taken any checkout further that was open in the
+ * backup, or is sent again. Such a one is <b>in doubt</b> until {@link #reinstate} gives it the outcome that the gateway
+ * shows. Meanwhile it makes no call, and takes no request, timeout or late fact.
+ */
+public final class Restoration implements Encodable {
+    private final Orchestrator shard;
+    private long cluster;
+
+    /** How many restores the shard has been through. Each checkout has the count at which it was last known. */
+    private int count;
+
+    /** Only within one command. */
+    private boolean takesFactsAsLate;
+
+    Restoration(Orchestrator shard) {
+        this.shard = shard;
+    }
+
+    public boolean hasBegunIn(long clusterId) {
+        return cluster == clusterId;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public boolean doubts(Checkout checkout) {
+        return (checkout.resent || checkout.restores != count) && isUnsettled(checkout);
+    }
+
+    /** A leg that was sold alone stays so, whatever became of the others. */
+    public boolean doubts(Checkout checkout, int leg) {
+        return doubts(checkout) && !checkout.isSold(leg);
+    }
+
+    /** Whether it has a call open, or may yet open one. */
+    public static boolean isUnsettled(Checkout checkout) {
+        return !checkout.isFinal() && checkout.phase() != Checkout.Phase.POSTING;
+    }
+
+    /** It looks nothing up on a shard that was never restored. */
+    public boolean doubts(String sagaKey) {
+        return count > 0 && shard.find(sagaKey) instanceof Checkout checkout && doubts(checkout);
+    }
+
+    /** Whether the fact that is being booked counts as having come after its checkout's end. */
+    boolean takesFactsAsLate() {
+        return takesFactsAsLate;
+    }
+
+    Reply apply(RestorationCommand command, Context context) {
+        return switch (command) {
+            case RestorationCommand.Begin(long clusterId) -> {
+                count += hasBegunIn(clusterId) ? 0 : 1;
+                cluster = clusterId;
+                yield Verdict.OK;
+            }
+            case RestorationCommand.Resubmit(String id, Order order) ->
+                shard.submit(id, order, shard.checkouts().find(id), true, context);
+            case RestorationCommand.BookRefund refund -> book(refund, context);
+        };
+    }
+
+    /**
+     * The steps are set first and the late facts booked after, so a fact that came after the checkout's end can't change it.
+     * The record doesn't say when a fact came. One that would make a refund due again may have come after the end, and been
+     * made good by an operator, so it becomes a break unless the gateway shows that refund.
+     *
+     * @param shown with each leg's reversals in the order of their attempts
+     * @param lateFacts books those that the feed has of the checkout. It is told whether to leave won disputes to their breaks
+     */
+    public void reinstate(
+            String id,
+            List<Trace> shown,
+            List<RestorationCommand.BookRefund> refunds,
+            Consumer<Boolean> lateFacts,
+            long nowMs,
+            Effects effects) {
+        if (!shard.ownership().owns(id) || !(shard.find(id) instanceof Checkout found && doubts(found))) {
+            return;
+        }
+        Context context = shard.context(nowMs, effects);
+        String currency = found.order().currency();
+        List<Trace> traces = shown.stream()
+                .map(each -> failedLate(each, currency, nowMs) ? each.asMade() : each)
+                .toList();
+        Consumer<Consumer<Reinstatement>> take = step -> {
+            if (shard.find(id) instanceof Checkout checkout && !checkout.isFinal()) {
+                checkout.resent = false;
+                checkout.restores = count;
+                step.accept(new Reinstatement(checkout, traces, context));
+                shard.changed(checkout, context);
+            }
+        };
+        take.accept(Reinstatement::begin);
+        for (Trace trace : traces) {
+            boolean failed = trace.wasMade() && isDeclined(trace, currency);
+            if (trace.ref().kind() == OperationRef.Kind.REVERSAL) {
+                take.accept(steps -> steps.reverse(trace, trace.wasMade() && !failed));
+                takesFactsAsLate = traces.stream().noneMatch(other -> follows(other.ref(), trace.ref()));
+                bookFailure(failed, trace, currency, nowMs);
+                takesFactsAsLate = false;
+            }
+        }
+        refunds.forEach(refund -> book(refund, context));
+        for (Trace trace : traces) {
+            boolean isCapture = trace.ref().kind() == OperationRef.Kind.CAPTURE;
+            bookFailure(isCapture && trace.wasMade() && isDeclined(trace, currency), trace, currency, nowMs);
+        }
+        lateFacts.accept(shard.find(id) instanceof Checkout undone && undone.reason() != Checkout.Reason.NONE);
+        if (shard.find(id) instanceof Checkout checkout && !checkout.isIdle()) {
+            take.accept(Reinstatement::end);
+        }
+    }
+
+    private static boolean follows(OperationRef later, OperationRef earlier) {
+        return later.kind() == earlier.kind()
+                && later.part().equals(earlier.part())
+                && later.attempt() > earlier.attempt();
+    }
+
+    /** Whether an operation that is shown as declined has a row in the feed. Reconciliation compares the two. */
+    private boolean failedLate(Trace trace, String currency, long nowMs) {
+        OperationRef.Kind kind = trace.ref().kind();
+        boolean isCompared = trace.status() == Trace.Status.DECLINED
+                && kind != OperationRef.Kind.AUTHORIZATION
+                && kind != OperationRef.Kind.VOID;
+        bookFailure(isCompared, trace, currency, nowMs);
+        Declines.Saved saved = shard.declines().find(declineOf(trace, currency));
+        return isCompared && saved != null && saved.row() != Declines.Row.NOT_TAKEN;
+    }
+
+    private boolean isDeclined(Trace trace, String currency) {
+        return shard.declines().find(declineOf(trace, currency)) != null;
+    }
+
+    private static Decline declineOf(Trace trace, String currency) {
+        return new Decline(trace.ref(), trace.operation(), currency, trace.amount());
+    }
+
+    private void bookFailure(boolean hasFailed, Trace trace, String currency, long nowMs) {
+        if (hasFailed) {
+            shard.declines().failed(trace.ref(), trace.operation(), currency, trace.amount(), nowMs);
+        }
+    }
+
+    /** The gateway took the refund, so a chargeback or failure that came after it, and was booked first, makes room. */
+    private Reply book(RestorationCommand.BookRefund shown, Context context) {
+        CheckoutCommand.AskRefund asked = shown.asked();
+        if (!shard.ownership().owns(asked.checkout()) || !(shard.find(asked.checkout()) instanceof Checkout checkout)) {
+            return Verdict.NOT_FOUND;
+        }
+        int leg = checkout.order().legCount() - 1;
+        while (leg >= 0 && !checkout.steps.capture(leg).operation().equals(shown.capture())) {
+            leg--;
+        }
+        if (leg < 0 || !checkout.isSold(leg)) {
+            return Verdict.WOULD_FAIL;
+        }
+        Order.Leg sold = checkout.sold(leg);
+        if (!asked.seller().isEmpty() && !asked.seller().equals(sold.seller())) {
+            return Verdict.ID_REUSED;
+        }
+        var named = new CheckoutCommand.AskRefund(
+                asked.checkout(), asked.id(), sold.seller(), asked.amount(), asked.note());
+        long unrefunded = sold.split().amount()
+                - shard.refundable().find(checkout.key(), sold.seller()).refundedByClient();
+        if (shard.find(Saga.key(asked.checkout(), asked.id())) != null || asked.amount() > unrefunded) {
+            return shard.refunding().ask(named, false, context);
+        }
+        String currency = checkout.order().currency();
+        var trace = new Trace(asked.firstAttempt(), shown.operation(), shown.status(), asked.amount(), "", "");
+        boolean wasMade = trace.wasMade() || failedLate(trace, currency, context.nowMs());
+        shard.clawbacks().makeRoom(checkout, leg, asked.amount(), context);
+        Reply started = shard.refunding().ask(named, false, context);
+        if (wasMade && started instanceof Refund refund) {
+            refund.settle(trace.asMade().outcome(1), shard.refundable(), context);
+            shard.refunds().changed(refund, context.effects());
+            bookFailure(isDeclined(trace, currency), trace, currency, context.nowMs());
+        } else {
+            shard.clawbacks().review(checkout.key(), sold.seller(), context);
+        }
+        return started;
+    }
+
+    /** Nothing is written for a shard that was never restored. What follows it never starts with a negative number. */
+    @Override
+    public void write(Encoder out) {
+        if (count > 0) {
+            out.number(-count).number(cluster);
+        }
+    }
+
+    void load(Decoder in) {
+        if (in.fork().number() < 0) {
+            count = (int) -in.number();
+            cluster = in.number();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package pay.tessaly.money.checkout;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.OperationRef;
+
+/** The commands that only a restored checkout shard gets. */
+public sealed interface RestorationCommand extends Command {
+    /** The checkout that it is about, if any. */
+    @Nullable
+    String subject();
+
+    /** The shard belongs to this cluster, which was made from a backup. */
+    record Begin(long cluster) implements RestorationCommand {
+        @Override
+        public @Nullable String subject() {
+            return null;
+        }
+    }
+
+    /** An order whose authorization the gateway shows. */
+    record Resubmit(String subject, Order order) implements RestorationCommand {}
+
+    /**
+     * A refund that the gateway shows.
+     *
+     * @param asked its seller may be empty, since the capture names the leg
+     * @param operation the gateway's id of the refund
+     */
+    record BookRefund(CheckoutCommand.AskRefund asked, String capture, String operation, Trace.Status status)
+            implements RestorationCommand {
+        @Override
+        public String subject() {
+            return asked.checkout();
+        }
+
+        /** For the refund's row in the feed, which has its capture as the parent. */
+        public static BookRefund ofRow(OperationRef ref, long amount, String capture, String operation) {
+            var asked = new CheckoutCommand.AskRefund(ref.owner(), ref.part(), "", amount);
+            return new BookRefund(asked, capture, operation, Trace.Status.SUCCEEDED);
+        }
+
+        public void writeFields(Encoder out) {
+            asked.write(out);
+            out.choice(status).text(capture).text(operation);
+        }
+
+        public static BookRefund read(Decoder in) {
+            in.skipIf(CheckoutCommand.ASK_REFUND);
+            CheckoutCommand.AskRefund asked = CheckoutCommand.AskRefund.read(in);
+            Trace.Status status = in.choice(Trace.Status.ALL);
+            return new BookRefund(asked, in.text(), in.text(), status);
+        }
+    }
+
+    @Override
+    default FeatureLevel since() {
+        return FeatureLevel.V0_4;
+    }
+
+    @Override
+    default void write(Encoder out) {
+        out.number(CheckoutCommand.OF_RESTORE);
+        switch (this) {
+            case Begin(long cluster) -> out.number(0).number(cluster);
+            case Resubmit(String id, Order order) -> order.write(out.number(1).text(id));
+            case BookRefund refund -> refund.writeFields(out.number(2));
+        }
+    }
+
+    /** Reads what follows {@link CheckoutCommand#OF_RESTORE}. */
+    static RestorationCommand read(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> new Begin(in.number());
+            case 1 -> new Resubmit(in.text(), Order.read(in));
+            case 2 -> BookRefund.read(in);
+            default -> throw MalformedException.unknown("command of a restore", tag);
+        };
+    }
+}

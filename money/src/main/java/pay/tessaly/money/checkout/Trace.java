@@ -1,0 +1,54 @@
+package pay.tessaly.money.checkout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * One of a checkout's operations, as the gateway shows it to a restored cluster.
+ *
+ * @param reason the {@link pay.tessaly.money.saga.GatewayCall#reason} that it was sent with
+ */
+public record Trace(OperationRef ref, String operation, Status status, long amount, String reason, String declineCode)
+        implements Encodable {
+    public enum Status {
+        DECLINED,
+        PENDING,
+        SUCCEEDED;
+
+        static final List<Status> ALL = List.of(values());
+    }
+
+    boolean wasMade() {
+        return status == Status.SUCCEEDED;
+    }
+
+    Trace asMade() {
+        return new Trace(ref, operation, Status.SUCCEEDED, amount, reason, declineCode);
+    }
+
+    Trace asDeclined() {
+        return new Trace(ref, operation, Status.DECLINED, amount, reason, declineCode);
+    }
+
+    /** The outcome that the lost cluster got. Not for a pending one. */
+    Outcome outcome(int attempt) {
+        var of = new OperationRef(ref.kind(), ref.owner(), ref.part(), attempt);
+        return wasMade()
+                ? new Outcome(of, Outcome.Result.SUCCEEDED, operation)
+                : new Outcome(of, Outcome.Result.DECLINED, operation, declineCode);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        ref.write(out);
+        out.text(operation).choice(status).number(amount).text(reason).text(declineCode);
+    }
+
+    public static Trace read(Decoder in) {
+        return new Trace(OperationRef.read(in), in.text(), in.choice(Status.ALL), in.number(), in.text(), in.text());
+    }
+}

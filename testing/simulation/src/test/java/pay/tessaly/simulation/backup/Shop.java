@@ -1,0 +1,112 @@
+package pay.tessaly.simulation.backup;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** A small cluster that a test trades on, loses and restores. Every leg is of 1000. */
+final class Shop {
+    static final String MANUAL = "\"capture\": \"manual\",";
+
+    static final Response DOWN = new Response(502, Headers.NONE, new byte[0]);
+
+    final World world = new World(new Timeline(1, null), new Shape(3, 0, 1, 1, 2, 20_000, 86_400_000, 0));
+    final RestoreSteps steps = new RestoreSteps(world);
+    private Copier.@Nullable Copy copy;
+    private @Nullable Disk backup;
+
+    Shop() {
+        world.found();
+        world.endFaultyTime();
+        world.gateway().setWeather(Weather.INSTANT);
+    }
+
+    Reply call(String method, String path, String body) {
+        return world.client().await(method, path, body);
+    }
+
+    Reply order(String id, String fields, String... sellers) {
+        List<String> legs = Stream.of(sellers)
+                .map(seller -> "{\"seller\": \"" + seller + "\", \"amount\": 1000}")
+                .toList();
+        return call("PUT", "/v1/checkouts/" + id + "?wait=2", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", %s "legs": %s}""".formatted(fields, legs));
+    }
+
+    void sell(String id, String... sellers) {
+        assertThat(order(id, "", sellers).text("status")).isEqualTo("completed");
+    }
+
+    Reply post(String checkoutPath) {
+        return call("POST", "/v1/checkouts/" + checkoutPath + "?wait=5", "");
+    }
+
+    Reply refund(String checkout, String seller, long amount) {
+        return call(
+                "PUT",
+                "/v1/checkouts/" + checkout + "/refunds/r?wait=5",
+                "{\"seller\": \"%s\", \"amount\": %d}".formatted(seller, amount));
+    }
+
+    Reply payOut(String seller, String id, int waitS) {
+        return call(
+                "PUT",
+                "/v1/sellers/" + seller + "/payouts/" + id + "?wait=" + waitS,
+                "{\"currency\": \"USD\", \"amount\": 1000}");
+    }
+
+    /** From now on the gateway answers every call to this path so, and makes nothing. */
+    void refuse(String path, int status) {
+        world.gateway()
+                .intercept(request ->
+                        request.target().equals(path) ? new Response(status, Headers.JSON, new byte[0]) : null);
+    }
+
+    void chargeBack(String checkout) {
+        String capture = made(OperationType.CAPTURE).stream()
+                .filter(each -> checkout.equals(each.checkout()))
+                .findFirst()
+                .orElseThrow()
+                .id();
+        world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture + "\"}");
+        world.time().passMs(5000);
+    }
+
+    List<OperationRecord> made(OperationType type) {
+        return world.gateway().operations().stream()
+                .filter(each -> each.type() == type && each.status() != OperationStatus.DECLINED)
+                .toList();
+    }
+
+    void backUp() {
+        Copier copier = new Copier(world);
+        copier.start();
+        assertThat(world.time().passUntil(() -> !copier.copies().isEmpty(), 60_000))
+                .isTrue();
+        copy = copier.copies().getFirst();
+        backup = copier.write(copy);
+    }
+
+    void restoreAndPromote() {
+        world.machines().forEach(Machine::kill);
+        world.time().passMs(1000);
+        world.gateway().intercept(_ -> null);
+        world.gateway().setWeather(Weather.INSTANT);
+        steps.startAndPromote(requireNonNull(copy), requireNonNull(backup));
+    }
+}
