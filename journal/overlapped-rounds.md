@@ -40,13 +40,8 @@ took 88. The aims were 200 and 80. That was one run, with its tools on the same 
 ## The leader's own disk
 
 An acknowledgement used to wait until all of the leader's log was durable. With rounds overlapping, that would include entries
-that came long after. It now waits only for its own entry, and not even for that once both followers have it. `HeldAcks` has the argument.
-With 60 ms more on each of the leader's syncs (`far-slow-leader`), a write's p99 is 67 ms, and 94 at seed 1 without this.
-A leader whose disk is over 500 ms behind waits as before, so a stalled disk still deposes it.
-
-One case is weaker than before, and needs three faults. A follower acknowledges an entry and is wiped, and asks the other
-before that one has it. The entry commits, and the leader loses power before its sync. The wiped replica's floor then lacks the entry. The other two still
-elect nobody without it, so it is lost only if the second follower's disk goes too.
+that came long after. It now waits only for its own entry. Up to 0.3.0 it didn't wait even for that once both followers had it, which
+[was unsafe](bugs/commit-rests-on-followers-alone.md). With 60 ms more on each of the leader's syncs (`far-slow-leader`), a write's p99 was 67 ms then, and 94 at seed 1 without it.
 
 ## A follower that trails
 

@@ -13,11 +13,11 @@ node and a routine restart of another stopped their shards, and the directory to
 A slot goes `in`, `leaving`, `out`, `returning`, `in`. `QuorumMark` has the argument. A mark is an entry of its own, and
 one that says "all in" takes no bytes in checkpoints, copies and reports, so those keep their old form.
 
-**When.** After 11 s of silence, or 1 s while another replica waits to stop. The price is that a replica that is out can't
+**When.** After 11 s of silence [to all its peers](bugs/bad-link-then-one-crash-stops-shards.md), [even while another replica waits to stop](bugs/clean-stop-beside-slow-node.md). The price is that a replica that is out can't
 stand in for a survivor that dies, so it is taken out late and put back at its first answer. It is
 longer than a restart, and well within the minute after which a restart must be safe. It was first 20 s, the figure that the manual promises.
 The independent check then crashed a third node of five 21 s after two had died, and every shard stopped. The two are taken out one after the other, and
-each new leader starts the count again.
+each new leader started the count again.
 
 **Each rule removed,** with `scripts/plant-bugs.sh`. The `absences` suite stages each letter by letter. For the three rules
 about moves it checks that the new host waits, and doesn't play the loss to its end. Seeds are those of the day's code.

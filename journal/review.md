@@ -21,7 +21,7 @@ made to [prove itself](unknown-outcomes.md), and a request that is always reject
 `--accept-data-loss` had no memory, so in a unit file it accepted later losses too. Naming a loss by the survivor's log
 position would take one name for each shard, and a list of used names is wiped with the disk. So each run of a node draws
 a name, logs it with a halt, and honours it only at its next start. A shard that is lost between that line and the
-restart is accepted with the rest.
+restart was accepted with the rest, [up to 0.3.0](bugs/accepted-loss-covers-later-shards.md).
 
 ## Not fixed
 

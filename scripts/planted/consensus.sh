@@ -24,6 +24,20 @@ plant out-never-excuses dead-peer replica/RestartRule 'report.mark.saysOut(peer)
 plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
 plant stop-unprepared dead-peer replica/Departure '!released.contains(replica.shard())' false
 
+# Who is taken out, what a report waits for, and a move that a fault cuts short: each with three replicas and with five.
+for five in '' five-; do
+  plant "${five}leader-alone-decides" "${five}one-failing" replica/QuorumKeeper 'roll.isSilentToAll(other)' 'group.silentForMs(other) >= RollCall.SILENT_MS' \
+    ' || roll.takesPart(other)' ''
+  plant "${five}leader-alone-readmits" "${five}one-failing" replica/QuorumKeeper ' || roll.takesPart(other)' ''
+  plant "${five}out-in-a-hurry" "${five}one-failing" replica/RollCall 'SILENT_MS = 11_000' 'SILENT_MS = 1000'
+  plant "${five}report-waits-for-disk" "${five}one-failing" replica/RestartRule 'log.isStandingDurable()' 'log.isDurable(log.walPosition())' \
+    'whenReportable(task))' 'task.run())'
+  plant "${five}heir-asks-once" "${five}cut-moves" replica/Heir 'isOwnCopy || isHalted' false
+  plant "${five}heir-drops-the-log" "${five}cut-moves" replica/HandoffState 'log.applied(), unapplied,' 'LogPosition.EMPTY, List.of(),'
+  plant "${five}any-copy-inherits" "${five}cut-moves" replica/Heir 'store.copyId() != 0 && Shard.Move.copyIdOf(move.ticket()) == store.copyId()' true
+  plant "${five}absent-heir-halts" "${five}cut-moves" replica/RestartRule 'replicaId == newSeat' false
+done
+
 # Regaining a leader, and ending an overload.
 plant fixed-election-timeout slow-disks raft/Tasks 'task instanceof LeaderElectionTimeoutTask' false
 plant impatient-leader slow-disks raft/Patience 'tookMs > SLOW_ELECTION_MS' false

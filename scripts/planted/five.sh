@@ -12,7 +12,7 @@ plant two-lost-disks-halt five-two-lost replica/RestartRule 'damaged > Shard.min
 plant one-absence five-two-lost replica/QuorumKeeper '!mark.excludes(silent) &&' 'mark.isAllIn() &&'
 
 # Majorities that were two of three.
-plant two-followers-commit five-close-calls raft/HeldAcks 'Shard.majorityOf(replicas)' 2
+plant two-followers-commit five-close-calls raft/HeldAcks 'unsynced.isEmpty() ?' 'unsynced.isEmpty() || held.size() > 1 ?'
 plant one-follower-confirms five-close-calls raft/Confirmations 'Shard.majorityOf(replicas) - 1' 1
 plant one-witness five-close-calls replica/ReplicaHandoff 'Shard.minorityOf(shard.replicas())' 1
 plant move-needs-all-peers five-two-lost plan/Moves 'health.of(shard.node(replicaId)).isAlive() ?' 'true ?'

@@ -3,11 +3,10 @@
 
 # Rounds that finish on too little evidence.
 plant old-answer-confirms round-close-calls raft/Confirmations 'newest - waiting.size() < number' true
-plant one-follower-commits round-close-calls raft/HeldAcks 'reachedBy(majority, counts)' 'reachedBy(majority - 1, counts)'
+plant two-acks-commit round-close-calls raft/HeldAcks 'unsynced.isEmpty() ?' 'unsynced.isEmpty() || held.size() > 1 ?'
 plant own-copy-unsynced round-close-calls raft/HeldAcks 'log.isDurable(unsynced.getFirst().walPosition)' true
 plant newest-round-applied far-faults replica/ProposalBatcher 'committing.element()' 'committing.getLast()'
 
 # Rounds that take longer than they must.
 plant one-round-in-flight far-rounds replica/RoundPacer 'roundTripMs >= FAR_MS' false
 plant one-append-in-flight far-rounds raft/Replication 'if (ahead) {' 'if (false) {'
-plant waits-for-own-disk far-slow-leader raft/HeldAcks 'acknowledged.reachedBy(majority, counts)' 0

@@ -168,6 +168,7 @@ class DamagedDataIT {
         assertThat(cluster.checkOut(1, "while-halted", "").status()).isEqualTo(503);
         assertThat(cluster.api(1).get("/readyz").detail()).contains("halted");
 
+        int shards = cluster.replicas(1).size();
         List<Tpay> resumed = new ArrayList<>();
         try {
             // A name from before the last start is what a flag that was left in a unit file would hold.
@@ -176,9 +177,9 @@ class DamagedDataIT {
                     + lossName(Files.readString(cluster.folder.resolve("n2.log")));
             cluster.processes.nodes().forEach(node -> node.process().kill());
             restartAll(resumed, "--accept-data-loss");
-            awaitLossNames(resumed);
+            awaitLossNames(resumed, shards);
             restartAll(resumed, "--accept-data-loss=" + stale);
-            restartAll(resumed, "--accept-data-loss=" + awaitLossNames(resumed));
+            restartAll(resumed, "--accept-data-loss=" + awaitLossNames(resumed, shards));
             cluster.awaitReady(1);
             for (int number = 0; number < CHECKOUTS; number++) {
                 assertThat(cluster.api(1)
@@ -206,11 +207,13 @@ class DamagedDataIT {
         }
     }
 
-    /** Only a node that has halted gives one. */
-    private static String awaitLossNames(List<Tpay> running) throws Exception {
+    /** Only a node that has halted gives one, and it covers only the halts that have been logged. */
+    private static String awaitLossNames(List<Tpay> running, int shards) throws Exception {
         List<String> names = new ArrayList<>();
         for (Tpay node : running) {
-            names.add(node.await(LOSS_NAME.pattern()));
+            for (int shard = 0; shard <= shards; shard++) {
+                names.add(node.await("shard " + shard + " is halted: .*?" + LOSS_NAME.pattern()));
+            }
         }
         return String.join(",", names);
     }

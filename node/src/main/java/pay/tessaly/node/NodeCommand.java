@@ -116,7 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
         server.meters().reactors().getFirst().watch(new HeapMeters()::addTo);
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
-        acceptLossIfNamed(config.node().lossConsent(), host, server.node());
+        acceptLossIfNamed(config.node().lossConsent(), host);
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
@@ -131,12 +131,11 @@ public final class NodeCommand implements Callable<Integer> {
         return new Running(server.node(), served);
     }
 
-    private void acceptLossIfNamed(LossConsent consent, Host host, Node node) {
-        if (consent.redeem(host.disk(), options.acceptedLosses)) {
+    private void acceptLossIfNamed(LossConsent consent, Host host) {
+        if (consent.redeem(host, options.acceptedLosses)) {
             LOG.warn("the loss of data that halted this node's shards is accepted");
-            consent.grant(node.view(), options.name);
         } else if (!options.acceptedLosses.isEmpty()) {
-            LOG.warn("--accept-data-loss has no effect, since it lacks the name from this node's last run");
+            LOG.warn("--accept-data-loss has no effect, since it lacks a name from this node's last run");
         }
     }
 

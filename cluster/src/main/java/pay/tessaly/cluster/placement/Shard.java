@@ -35,9 +35,23 @@ public record Shard(
      * First {@code to} copies the shard while {@code from} still has the assignment. Then the assignment is switched, and
      * {@code from} keeps its data until the move is cleared.
      *
-     * @param ticket from the switch on, that of the copy which may inherit the assignment; else 0
+     * @param ticket from the switch on, that of the copy which may inherit the assignment; else 0. Its upper half names the
+     *     copy on disk, and its lower half the run that made it ready, or is 0 if the old host isn't worth waiting for
      */
-    public record Move(int replicaId, String from, String to, long ticket) {}
+    public record Move(int replicaId, String from, String to, long ticket) {
+        public static long ticket(int copyId, int run) {
+            return (long) copyId << Integer.SIZE | Integer.toUnsignedLong(run);
+        }
+
+        public static int copyIdOf(long ticket) {
+            return (int) (ticket >>> Integer.SIZE);
+        }
+    }
+
+    /** The move whose new host has the assignment, until it is cleared. */
+    public @Nullable Move switchedMove() {
+        return move != null && node(move.replicaId).equals(move.to) ? move : null;
+    }
 
     public int replicas() {
         return assignments.size();
@@ -92,7 +106,11 @@ public record Shard(
 
     /** A number for the replica and its epoch, above 0. */
     public int assignmentNumber(int replicaId) {
-        return assignments.get(replicaId).epoch * replicas() + replicaId;
+        return assignmentNumber(replicaId, assignments.get(replicaId).epoch, replicas());
+    }
+
+    public static int assignmentNumber(int replicaId, int epoch, int replicas) {
+        return epoch * replicas + replicaId;
     }
 
     public int replicaIdOf(String node) {

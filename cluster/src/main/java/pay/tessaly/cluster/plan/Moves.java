@@ -19,7 +19,7 @@ record Moves(Health health) {
         if (move == null) {
             return shard;
         }
-        if (shard.node(move.replicaId()).equals(move.to())) {
+        if (shard.switchedMove() != null) {
             return isCurrent(shard, move.replicaId()) ? shard.moving(null) : shard;
         }
         if (!mayTake.test(move.to())
@@ -34,8 +34,8 @@ record Moves(Health health) {
         }
         boolean planned = move.from().equals(shard.node(move.replicaId()))
                 && health.of(move.from()).isAlive();
-        long ticket =
-                planned ? requireNonNull(health.replica(move.to(), shard.id())).ticket() : 0;
+        long ready = requireNonNull(health.replica(move.to(), shard.id())).ticket();
+        long ticket = planned ? ready : Shard.Move.ticket(Shard.Move.copyIdOf(ready), 0);
         return shard.seating(move.replicaId(), move.to())
                 .moving(new Shard.Move(move.replicaId(), move.from(), move.to(), ticket));
     }

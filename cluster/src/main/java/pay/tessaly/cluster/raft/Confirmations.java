@@ -34,7 +34,7 @@ final class Confirmations {
     /** The answer must be in this leader's term, and from a follower that counts. */
     void onAnswer(int follower, long answeredWith) {
         answered.raise(follower, answeredWith);
-        long number = answered.reachedBy(followersNeeded, _ -> true);
+        long number = answered.reachedBy(followersNeeded);
         while (!waiting.isEmpty() && newest - waiting.size() < number) {
             waiting.remove().run();
         }

@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.raft;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /** The highest number that each of a leader's followers has answered with in its term. */
 final class Progress {
@@ -15,13 +14,13 @@ final class Progress {
         reached[follower] = Math.max(reached[follower], number);
     }
 
-    /** The highest number that so many of these followers have reached, or 0. */
-    long reachedBy(int followers, IntPredicate among) {
+    /** The highest number that so many followers have reached, or 0. */
+    long reachedBy(int followers) {
         long highest = 0;
         for (long number : reached) {
             int there = 0;
             for (int follower = 0; follower < reached.length && number > highest; follower++) {
-                there += reached[follower] >= number && among.test(follower) ? 1 : 0;
+                there += reached[follower] >= number ? 1 : 0;
             }
             highest = there >= followers ? number : highest;
         }

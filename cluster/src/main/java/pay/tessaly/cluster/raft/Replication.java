@@ -35,7 +35,7 @@ final class Replication {
         this.log = log;
         this.followers = followers;
         kept = new KeptBatches(log.segmentBytes());
-        acks = new HeldAcks(member.replicas(), loop, log, member::counts);
+        acks = new HeldAcks(log);
         confirmations = new Confirmations(member.replicas());
         pipelines =
                 Stream.generate(AppendPipeline::new).limit(member.replicas()).toList();
@@ -90,7 +90,7 @@ final class Replication {
 
     void receive(int from, AppendEntriesSuccessResponse response) {
         if (member.leadsIn(response.getTerm())) {
-            acks.offer(from, response.getLastLogIndex(), () -> onAppended(from, response));
+            acks.offer(response.getLastLogIndex(), () -> onAppended(from, response));
             onAnswer(from, response.getTerm(), response.getQuerySequenceNumber());
         }
     }

@@ -57,13 +57,17 @@ final class Abandonment {
         }
     }
 
-    /** For a leader: whether a replica that was given up has yet to be taken out. */
-    boolean isPending(Consensus group) {
+    /** For a leader: forgets the replicas that are out by now, or have answered after all. */
+    void settle(Consensus group) {
         abandonedMs
                 .entrySet()
                 .removeIf(each ->
                         log.mark().excludes(each.getKey()) || group.hasAnsweredSince(each.getKey(), each.getValue()));
-        return !abandonedMs.isEmpty();
+    }
+
+    /** Whether this replica was given up, and has yet to be taken out. */
+    boolean isPending(int other) {
+        return abandonedMs.containsKey(other);
     }
 
     boolean overrules(QuorumMark.Absence absence) {

@@ -9,6 +9,9 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
  * restart the peer that takes them has only just started. Any thread may use it.
  */
 public final class Departure {
+    /** A peer that is dead when a node is asked to stop is out by then. */
+    public static final long RELEASED_WITHIN_MS = RollCall.SILENT_MS + 2000;
+
     static final long GAP_MS = 2500;
     /** State machine managers commonly kill a process 30 s after they asked it to stop. */
     static final long MAX_PACED_MS = 18_000;
@@ -17,6 +20,7 @@ public final class Departure {
     private volatile boolean begun;
     private boolean pacing;
     private boolean heldBack;
+    private long askedMs = Long.MAX_VALUE;
     private long nextMs;
     private long lastMs;
 
@@ -28,9 +32,18 @@ public final class Departure {
         return begun;
     }
 
-    /** This node's replica of the shard would wait for no silent peer at its next start, or nothing can be done about it. */
-    void release(int shard) {
-        released.add(shard);
+    /**
+     * Whether this node's replica of the shard would wait for no silent peer at its next start, or nothing can be done about it.
+     * If not, the node is held back for as long as such a peer must be silent.
+     */
+    synchronized void setReleased(int shard, boolean isReleased, long nowMs) {
+        askedMs = Math.min(askedMs, nowMs);
+        if (isReleased) {
+            released.add(shard);
+        } else {
+            released.remove(shard);
+            heldBack |= nowMs - askedMs < RollCall.SILENT_MS;
+        }
     }
 
     /** Whether the node should go on running for this replica's sake. */
@@ -53,7 +66,7 @@ public final class Departure {
         return true;
     }
 
-    /** Whether a leader was told to wait since the last call. */
+    /** Whether a leader was told to wait, or a replica has waited for a silent peer, since the last call. */
     public synchronized boolean takeHeldBack() {
         boolean was = heldBack;
         heldBack = false;

@@ -4,11 +4,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -36,6 +38,9 @@ final class Export {
     static final int HISTORY_PIECE = 24;
     static final int APPLIED_INDEX = 25;
 
+    /** Like {@link #HANDOFF_STATE}, from the disk if need be. Since V0_4. */
+    static final int KEPT_STATE = 26;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -44,6 +49,7 @@ final class Export {
     private final ShardStore store;
     private final ReadAhead readAhead;
     private final Consumer<LogPosition> onCommitted;
+    private final BooleanSupplier isSoundVoter;
 
     /** By the index that each is as of. There is one for each replica that is copying from here. */
     private final Map<Long, Snapshot> snapshots = new HashMap<>();
@@ -51,7 +57,14 @@ final class Export {
     private @Nullable HandoffState handoffState;
     private long usedMs;
 
-    Export(Reactor reactor, int shard, ShardStore store, Consumer<LogPosition> onCommitted) {
+    /** @param isSoundVoter whether the replica has an assignment, and knows of no loss in it */
+    Export(
+            Reactor reactor,
+            int shard,
+            ShardStore store,
+            Consumer<LogPosition> onCommitted,
+            BooleanSupplier isSoundVoter) {
+        this.isSoundVoter = isSoundVoter;
         this.onCommitted = onCommitted;
         loop = reactor.loop();
         view = reactor.view();
@@ -120,20 +133,32 @@ final class Export {
             case FENCE -> {
                 int replicaId = request.count();
                 boolean known = store.log().epoch(replicaId) >= request.count()
-                        && !store.log().mark().excludes(replicaId);
+                        && !store.log().mark().excludes(replicaId)
+                        && isSoundVoter.getAsBoolean();
                 store.log()
                         .whenDurable(
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
             }
-            case HANDOFF_STATE ->
-                reply.accept(
-                        handoffState != null
-                                        && handoffState.replicaId() == request.count()
-                                        && handoffState.epoch() + 1 == request.count()
-                                ? Answer.ok(handoffState)
-                                : Answer.unavailable("no handoff state for that assignment"));
+            case HANDOFF_STATE, KEPT_STATE -> reply.accept(handOver(type, request.count(), request.count() - 1));
             default -> throw MalformedException.unknown("fetch", type);
         }
+    }
+
+    /** The answer to {@link #KEPT_STATE} first says whether the replica had passed the restart rule when it retired. */
+    private Answer handOver(int type, int replicaId, int epoch) {
+        boolean isCertain =
+                handoffState != null && handoffState.replicaId() == replicaId && handoffState.epoch() == epoch;
+        Shard placed = view.placement().shard(shard);
+        boolean hasRetired = replicaId < placed.replicas()
+                && placed.assignments().get(replicaId).epoch() > epoch;
+        HandoffState state = isCertain
+                ? handoffState
+                : type == KEPT_STATE && hasRetired && !isSoundVoter.getAsBoolean()
+                        ? HandoffState.kept(replicaId, epoch, placed.replicas(), store.log())
+                        : null;
+        return state == null
+                ? Answer.unavailable("no handoff state for that assignment")
+                : Answer.ok(out -> state.write(type == KEPT_STATE ? out.flag(isCertain) : out));
     }
 
     void tick() {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -32,19 +33,39 @@ record HandoffState(
                 : new HandoffState(replicaId, epoch, log.term(), epochs, log.applied(), unapplied, log.mark());
     }
 
+    /** What an old host's disk has of the assignment that it gave up, even after a restart. Null if it knows that it lacks some. */
+    static @Nullable HandoffState kept(int replicaId, int epoch, int replicas, ShardLog log) {
+        return log.isWholeFor(Shard.assignmentNumber(replicaId, epoch, replicas))
+                ? of(replicaId, epoch, replicas, log)
+                : null;
+    }
+
     /** Returns false, and changes nothing, unless the log has applied at least as much as this one, and ends there. */
     boolean bequeathTo(ShardLog log) {
-        LogPosition base = log.applied();
-        if (base.index() < applied.index() || !log.last().equals(base)) {
+        return log.last().equals(log.applied()) && mergeInto(log);
+    }
+
+    /** Leaves the further of the two logs. Returns false, and changes nothing, if that one lacks what this one has applied. */
+    boolean mergeInto(ShardLog log) {
+        if (!log.has(applied)) {
             return false;
         }
         log.raiseTerm(term);
-        // If it lacks the heir's last entry, which is committed, then nothing after that place can ever commit.
-        if (base.equals(applied)
-                || unapplied.stream().anyMatch(item -> item.position().equals(base))) {
-            unapplied.stream()
-                    .filter(item -> item.position().index() > base.index())
-                    .forEach(log::append);
+        LogPosition base = log.applied();
+        // If it lacks an entry that the heir has applied, then nothing after that place can ever commit.
+        boolean fits = base.index() <= applied.index()
+                || unapplied.stream().anyMatch(item -> item.position().equals(base));
+        if (fits
+                && !unapplied.isEmpty()
+                && log.last().isBefore(unapplied.getLast().position())) {
+            for (LogItem item : unapplied) {
+                if (!log.has(item.position())) {
+                    if (item.position().index() <= log.last().index()) {
+                        log.truncateFrom(item.position().index());
+                    }
+                    log.append(item);
+                }
+            }
         }
         for (int each = 0; each < epochs.size(); each++) {
             log.raiseEpoch(each, epochs.get(each));

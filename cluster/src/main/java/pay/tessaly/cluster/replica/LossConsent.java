@@ -1,57 +1,105 @@
 package pay.tessaly.cluster.replica;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.LogPosition;
 
 /**
- * An operator's word that halted shards may go on from whatever their replicas still have. A halt is logged with a name
- * that only this run of the node has, and that name counts only at the next start. So it can't accept a later loss.
+ * An operator's word that halted shards may go on from whatever their replicas still have. A halt is logged with a name, which
+ * stands for the halts that this run has logged so far, and for what was left of each shard then. A name counts only at the
+ * next start. So it can't accept a later loss, or a greater one.
  */
 public final class LossConsent {
     private static final String FILE = "last-run";
 
-    private final String name;
-    private final ForcedStart forcedStart = new ForcedStart();
-    private final Set<Integer> shards = ConcurrentHashMap.newKeySet();
+    /** Shards that one fault halts are found within this time, and share a name. */
+    static final long SAME_FAULT_MS = 3000;
 
-    /** @param name what accepts, at the next start, a loss that this run finds */
-    public LossConsent(String name) {
-        this.name = name;
-    }
+    /** @param left the end of the furthest log among the shard's replicas */
+    private record Loss(String name, int shard, LogPosition left) {
+        void write(Encoder out) {
+            left.write(out.text(name).number(shard));
+        }
 
-    /** Whether the last run's name is among these. It is replaced on the disk, which uses it up. */
-    public boolean redeem(Disk disk, List<String> accepted) {
-        Decoder last = Format.RUN.read(disk, FILE);
-        Format.RUN.write(disk, FILE, new Encoder().text(name));
-        return last != null && accepted.contains(last.text());
-    }
-
-    /** Before the node starts. Only the assignments that it had in its last run can have been halted then. */
-    public void grant(View saved, String node) {
-        if (saved.hasPlacement()) {
-            saved.placement().shards().stream()
-                    .filter(shard -> shard.involves(node))
-                    .forEach(shard -> shards.add(shard.id()));
+        static Loss read(Decoder in) {
+            return new Loss(in.text(), in.count(), LogPosition.read(in));
         }
     }
 
-    /** True once for each shard at most, since a replica that starts again has met another fault. */
-    boolean take(int shard) {
-        return shards.remove(shard);
+    private final String run;
+    private final ForcedStart forcedStart = new ForcedStart();
+    private final Map<Integer, LogPosition> accepted = new ConcurrentHashMap<>();
+
+    // Only the writer uses these.
+    private final List<Loss> logged = new ArrayList<>();
+    private int names;
+    private long namedMs;
+
+    private @Nullable Disk disk;
+    private @Nullable Executor writer;
+
+    /** @param run what this run's names start with */
+    public LossConsent(String run) {
+        this.run = run;
+    }
+
+    /** Before the node starts. Returns whether any of these names is from its last run, whose names are used up by this. */
+    public boolean redeem(Host host, List<String> given) {
+        disk = host.disk();
+        writer = host.workers().get();
+        Decoder last = Format.RUN.read(disk, FILE);
+        save();
+        List<Loss> losses = List.of();
+        if (last != null) {
+            last.text();
+            // Releases up to 0.3 saved only the name of the run.
+            losses = last.remaining() > 0 ? last.list(Loss::read) : losses;
+        }
+        int covered = losses.size();
+        while (covered > 0 && !given.contains(losses.get(covered - 1).name)) {
+            covered--;
+        }
+        losses.subList(0, covered).forEach(loss -> accepted.put(loss.shard, loss.left));
+        return covered > 0;
+    }
+
+    /** Any thread may call it. The name is given on another, once the next start would know it. */
+    void offer(int shard, LogPosition left, long nowMs, Consumer<String> then) {
+        requireNonNull(writer).execute(() -> {
+            if (logged.isEmpty() || nowMs - namedMs > SAME_FAULT_MS) {
+                names++;
+                namedMs = nowMs;
+            }
+            logged.add(new Loss(run + '_' + names, shard, left));
+            save();
+            then.accept(logged.getLast().name);
+        });
+    }
+
+    private void save() {
+        Format.RUN.write(requireNonNull(disk), FILE, new Encoder().text(run).list(logged, Loss::write));
+    }
+
+    /** What must be left of the shard, if its loss is accepted. Once at most, since a replica that starts again has met another fault. */
+    @Nullable
+    LogPosition take(int shard) {
+        return accepted.remove(shard);
     }
 
     /** The lesser consent, which a running node can be given. */
     public ForcedStart forcedStart() {
         return forcedStart;
-    }
-
-    String name() {
-        return name;
     }
 }

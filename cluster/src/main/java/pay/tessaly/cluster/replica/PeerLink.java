@@ -27,7 +27,10 @@ final class PeerLink {
         /** To a replica that is out and gets no entries, so that it doesn't pass for current, and no other assignment moves. */
         EXCLUDED,
         /** From a leader of five to a replica that is starting: see {@link FloorOffers}. */
-        FLOOR;
+        FLOOR,
+        /** See {@link RollCall}. Since V0_4, like its answer. */
+        ROLL_CALL,
+        PRESENT;
 
         static final List<Kind> ALL = List.of(values());
     }

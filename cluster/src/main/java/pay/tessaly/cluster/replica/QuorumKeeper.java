@@ -4,45 +4,52 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
  * Decides which {@link QuorumMark} a leader writes next. A follower that stays silent is taken out, so that the other
  * replicas can restart without it. That has a price: until it is back in, it can't stand in for one of them. So it is
- * taken out late, unless another replica is about to stop, and put back as soon as it answers.
+ * taken out late, only once the {@link RollCall} finds it silent to all, and put back as soon as it answers anyone.
  */
 final class QuorumKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
 
-    /**
-     * Longer than a restart or a network's hiccup. The manual promises 20 s: a new leader starts the count again, and
-     * leaders change for some seconds after a node dies.
-     */
-    private static final long SILENT_MS = 11_000;
-
-    /** Several heartbeats. It applies while a replica waits to stop, or an operator has given a node up. */
-    private static final long SILENT_IN_HURRY_MS = 1000;
-
-    /** Shorter than the above, so that the hurry is over before the replica that stopped has been silent that long. */
-    private static final long HURRY_MS = 500;
+    /** Several heartbeats. It applies to a replica that an operator has given up. */
+    private static final long ABANDONED_SILENT_MS = 1000;
 
     private static final long ANSWERING_MS = 500;
 
+    private final Reactor reactor;
     private final Loop loop;
     private final ShardLog log;
+    private final RollCall roll;
+    private final Abandonment abandonment;
     private final int replicaId;
-    private long hurrySinceMs;
-    private long hurryUntilMs;
 
-    QuorumKeeper(Loop loop, ShardLog log, int replicaId) {
-        this.loop = loop;
+    /** When some replica began to ask whether it may stop, and until when it counts as asking. */
+    private long stoppingSinceMs;
+
+    private long stoppingUntilMs;
+
+    QuorumKeeper(Reactor reactor, ShardLog log, RollCall roll, Abandonment abandonment, int replicaId) {
+        this.reactor = reactor;
+        loop = reactor.loop();
         this.log = log;
+        this.roll = roll;
+        this.abandonment = abandonment;
         this.replicaId = replicaId;
-        hurryUntilMs = loop.nowMs();
+        stoppingUntilMs = loop.nowMs();
+    }
+
+    /** Whether the roll call is to ask about this follower. */
+    boolean misses(Consensus group, int other) {
+        return group.silentForMs(other) > ANSWERING_MS;
     }
 
     /** The mark to write now, if any. The last one must have committed. */
@@ -53,7 +60,7 @@ final class QuorumKeeper {
             if (absence.stage() != QuorumMark.Stage.OUT) {
                 return mark.advancing(absence);
             }
-            if (isAnswering(group, absence.replicaId())) {
+            if (isBack(group, absence.replicaId())) {
                 LOG.info("shard {} takes {} back into its quorums", shard.id(), shard.node(absence.replicaId()));
                 return mark.advancing(absence);
             }
@@ -62,10 +69,10 @@ final class QuorumKeeper {
     }
 
     private @Nullable QuorumMark takeOut(Consensus group, Shard shard) {
-        long limitMs = loop.nowMs() < hurryUntilMs ? SILENT_IN_HURRY_MS : SILENT_MS;
+        abandonment.settle(group);
         QuorumMark mark = log.mark();
         for (int silent = 0; silent < shard.replicas(); silent++) {
-            if (silent != replicaId && !mark.excludes(silent) && group.silentForMs(silent) >= limitMs) {
+            if (silent != replicaId && !mark.excludes(silent) && isGone(group, silent)) {
                 QuorumMark next = mark.with(
                         new QuorumMark.Absence(QuorumMark.Stage.LEAVING, silent, log.term(), group.inherited()));
                 if (canGoOnUnder(next, group, shard)) {
@@ -75,6 +82,19 @@ final class QuorumKeeper {
             }
         }
         return null;
+    }
+
+    private boolean isGone(Consensus group, int other) {
+        if (abandonment.isPending(other)) {
+            return group.silentForMs(other) >= ABANDONED_SILENT_MS;
+        }
+        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)
+                ? misses(group, other) && roll.isSilentToAll(other)
+                : group.silentForMs(other) >= RollCall.SILENT_MS;
+    }
+
+    private boolean isBack(Consensus group, int other) {
+        return isAnswering(group, other) || roll.takesPart(other);
     }
 
     /** An assignment's new host may have to wait until a majority of the others are in, so a move leaves that many. */
@@ -95,24 +115,21 @@ final class QuorumKeeper {
         return other == replicaId || group.hasAnsweredSince(other, loop.nowMs() - ANSWERING_MS);
     }
 
-    /** A silent follower is taken out sooner, for a moment after each call. */
-    void hurry() {
-        if (loop.nowMs() >= hurryUntilMs) {
-            hurrySinceMs = loop.nowMs();
-        }
-        hurryUntilMs = loop.nowMs() + HURRY_MS;
-    }
-
-    /** Whether this replica could start again if it stopped now: each of the others has just answered, or is out for sure. */
+    /** Whether this replica could start again if it stopped now: each of the others has just answered, or is out and still away. */
     boolean mayStop(int stopping, Consensus group, Shard shard) {
-        hurry();
+        if (loop.nowMs() >= stoppingUntilMs) {
+            stoppingSinceMs = loop.nowMs();
+        }
+        stoppingUntilMs = loop.nowMs() + ANSWERING_MS;
+        long sinceMs = Math.max(stoppingSinceMs, loop.nowMs() - ANSWERING_MS);
         QuorumMark mark = log.mark();
         return mark.excludes(stopping)
                 || (mark.equals(log.appliedMark())
                         && shard.peers(stopping)
                                 .allMatch(other -> other == replicaId
                                         || (mark.excludes(other)
-                                                ? mark.saysOut(other)
-                                                : group.hasAnsweredSince(other, hurrySinceMs))));
+                                                ? mark.saysOut(other) && !isBack(group, other)
+                                                : group.hasAnsweredSince(other, sinceMs)
+                                                        || roll.hasAnsweredSince(other, sinceMs))));
     }
 }

@@ -35,21 +35,13 @@ final class Replica {
     private final HistoryRepair repair;
     private final Disposal disposal;
     private final CopyBackoff backoff;
+    private final Heir heir;
 
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
 
     private @Nullable Voter voter;
     private @Nullable Import running;
-    private @Nullable ReplicaHandoff handoff;
-    private @Nullable HandoffState handoffState;
-
-    /**
-     * Names this copy while it has yet to hold an assignment. A replica that finds it in the switched move knows that the
-     * assignment has promised nothing since its last host retired, which no disk could tell it.
-     */
-    private long ticket;
-
     private long copiedUpTo;
     private long nextImportMs;
     private long nextScrubMs;
@@ -63,13 +55,13 @@ final class Replica {
         this.id = id;
         this.onCorrupt = onCorrupt;
         store = shared.storage().open(id, reactor.loop(), onCorrupt);
-        export = new Export(reactor, id, store, this::applyUpTo);
+        export = new Export(reactor, id, store, this::applyUpTo, () -> voter != null && voter.isSound());
         repair = new HistoryRepair(reactor, shared.node(), id, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
-        renewTicket();
+        heir = new Heir(reactor, store, this::onLastHostAnswered);
     }
 
     /** @param damage what stopped the last replica of this shard here, if anything */
@@ -115,12 +107,16 @@ final class Replica {
         if (voter != null && !voter.holds(shard, replicaId)) {
             export.leave(voter.retire());
             voter = null;
+            heir.stop();
         }
         if (stateMachine != null && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
                 takeAssignment(shard, replicaId);
             }
             if (voter != null) {
+                if (running == null) {
+                    heir.endow(voter);
+                }
                 voter.resume(stateMachine);
             }
         }
@@ -132,33 +128,19 @@ final class Replica {
     }
 
     private void takeAssignment(Shard shard, int replicaId) {
-        Shard.Move move = shard.move();
-        if (move != null && move.ticket() == ticket) {
-            renewTicket();
+        if (heir.redeemTicket(shard)) {
             endImport();
-            String lastHost = requireNonNull(reactor.view().placement().member(move.from()))
-                    .address();
-            handoff = new ReplicaHandoff(reactor, shard, replicaId, lastHost, found -> onHandoffState(lastHost, found));
-            handoff.start();
-        } else if (handoff == null && (handoffState == null || running == null)) {
-            renewTicket();
+        } else if (!heir.isAsking() && (!heir.hasAnswer() || running == null)) {
             voter = new Voter(reactor, shared, this, store.log(), shard, replicaId);
-            if (handoffState != null) {
-                voter.inherit(handoffState);
-            }
-            handoffState = null;
         }
     }
 
-    private void renewTicket() {
-        ticket = reactor.loop().random().nextLong(1, Long.MAX_VALUE);
-    }
-
     /** The shard is short of a replica until this last copy ends, so it doesn't wait its turn. */
-    private void onHandoffState(String lastHost, @Nullable HandoffState found) {
-        handoff = null;
-        handoffState = found;
-        if (found != null && found.applied().index() > store.log().applied().index()) {
+    private void onLastHostAnswered(String lastHost, @Nullable LogPosition applied) {
+        if (applied != null
+                && applied.index() > store.log().applied().index()
+                && running == null
+                && stateMachine != null) {
             startImport(lastHost);
         } else {
             guarded(this::place);
@@ -172,8 +154,11 @@ final class Replica {
         if (stateMachine != null) {
             stateMachine.tick();
             store.tick(stateMachine);
-            if (voter == null && shard().replicaIdOf(shared.node()) != Shard.NO_REPLICA_ID) {
+            int replicaId = shard().replicaIdOf(shared.node());
+            if (replicaId != Shard.NO_REPLICA_ID && (voter == null || heir.hasAnswer())) {
                 place();
+            } else if (voter != null && voter.needsInheritance()) {
+                heir.askAgain(shard(), replicaId, voter.isHalted());
             } else if (voter == null && !copied && shard().isMovingTo(shared.node())) {
                 // Not from the replica that is moving, whose node may be dead.
                 int moving = requireNonNull(shard().move()).replicaId();
@@ -217,7 +202,7 @@ final class Replica {
     void copyFrom(int replicaId) {
         String address = reactor.view().placement().address(id, replicaId);
         if (running == null
-                && handoff == null
+                && (voter != null || !heir.isAsking())
                 && stateMachine != null
                 && reactor.loop().nowMs() >= nextImportMs
                 && backoff.allowsCopyFrom(address)
@@ -238,6 +223,9 @@ final class Replica {
         copied = snapshot != null;
         if (copied) {
             backoff.onCopied();
+        }
+        if (copied && shard().replicaIdOf(shared.node()) == Shard.NO_REPLICA_ID) {
+            heir.drawTicket();
         }
         // A log that has the snapshot's entry may have later commits too, so it must not be thrown away.
         if (snapshot == null || store.log().has(snapshot.applied()) || (voter != null && voter.isLeader())) {
@@ -282,11 +270,7 @@ final class Replica {
     }
 
     private void endTakingOver() {
-        if (handoff != null) {
-            handoff.stop();
-        }
-        handoff = null;
-        handoffState = null;
+        heir.stop();
         endImport();
     }
 
@@ -333,7 +317,8 @@ final class Replica {
                     .put(
                             id,
                             voter == null || stateMachine == null
-                                    ? new ReplicaStatus(id, stateWithoutAssignment(), 0, false, reactor.index(), ticket)
+                                    ? new ReplicaStatus(
+                                            id, stateWithoutAssignment(), 0, false, reactor.index(), heir.ticket())
                                     : voter.status());
         }
     }
@@ -346,7 +331,7 @@ final class Replica {
             return State.LOADING;
         }
         if (shard().isMovingTo(shared.node())) {
-            return copied ? State.COPIED : State.COPYING;
+            return copied && heir.ticket() != 0 ? State.COPIED : State.COPYING;
         }
         return State.RETIRED;
     }

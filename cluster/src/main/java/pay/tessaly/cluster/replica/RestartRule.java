@@ -56,6 +56,10 @@ final class RestartRule {
     private boolean reached;
     private boolean halted;
     private boolean movingIn;
+    private int newSeat = Shard.NO_REPLICA_ID;
+    private boolean inherited;
+    private boolean isInheritanceDurable;
+    private @Nullable LogPosition acceptedBeyond;
     private final Set<Integer> abandoned = new TreeSet<>();
 
     /** @param assignment a number for the replica and its epoch, above 0 */
@@ -69,18 +73,63 @@ final class RestartRule {
     /** The log holds all that the replica's last host had promised, so there is nothing to ask. */
     void waive() {
         floor = log.last();
+        halted = false;
+    }
+
+    /** The log has what the last host's disk had. That disk may be old like any other, so the peers are still asked. */
+    void onInherited() {
+        inherited = true;
+        log.whenDurable(() -> {
+            isInheritanceDurable = true;
+            reports.clear();
+        });
+    }
+
+    /** Whether this disk has nothing to show for the assignment's past. */
+    boolean isUnfilled() {
+        return !hasReachedFloor() && log.filledAssignment() != assignment && !inherited;
+    }
+
+    /** On an operator's word, the shard goes on in spite of a loss, as long as some log still reaches this far. */
+    void acceptLossBeyond(@Nullable LogPosition left) {
+        acceptedBeyond = left;
+    }
+
+    /** The end of the furthest log that is known, this one included. */
+    LogPosition furthest() {
+        return furthestReported().max(log.last());
+    }
+
+    private LogPosition furthestReported() {
+        return reports.values().stream().map(Report::last).reduce(LogPosition.EMPTY, LogPosition::max);
     }
 
     long nonce() {
         return nonce;
     }
 
-    Report report(long askedWith) {
-        return new Report(askedWith, log.term(), log.last(), isDamaged(), log.mark());
+    /** A report waits for no entry to be synced, so a full or hung disk keeps no peer from starting. */
+    void whenReportable(Runnable task) {
+        hasReachedFloor();
+        if (log.isStandingDurable()) {
+            task.run();
+        } else {
+            log.whenDurable(() -> whenReportable(task));
+        }
     }
 
-    private boolean isDamaged() {
-        return !hasReachedFloor() && (log.filledAssignment() != assignment || !isLossCovered());
+    /**
+     * A leader may hold acknowledgements of entries that it has yet to sync, and commit them later, so it counts those. Any other
+     * replica has vouched for none of them, and may never get them onto its disk.
+     */
+    Report report(long askedWith, boolean leads) {
+        ShardLog.End end = leads ? log.end() : log.syncedEnd();
+        return new Report(askedWith, log.term(), end.last(), isDamaged(), end.mark());
+    }
+
+    boolean isDamaged() {
+        boolean hasPast = log.filledAssignment() == assignment || isInheritanceDurable;
+        return !hasReachedFloor() && (!hasPast || !isLossCovered());
     }
 
     /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
@@ -90,7 +139,7 @@ final class RestartRule {
                         && reports.values().stream().anyMatch(report -> !report.last.isBefore(log.lost())));
     }
 
-    /** @param mayHaveLostData false while the cluster is being founded, or if the operator has accepted a loss */
+    /** @param mayHaveLostData false while the cluster or the shard is being founded */
     void onReport(int replicaId, Report report, boolean mayHaveLostData) {
         if (report.nonce != nonce || hasReachedFloor()) {
             return;
@@ -100,9 +149,11 @@ final class RestartRule {
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
-        long damaged = peers().filter(this::countsAsDamaged).count() + (isDamaged() ? 1 : 0);
-        boolean unsure = mayHaveLostData && damaged > Shard.minorityOf(replicas);
-        LogPosition furthest = reports.values().stream().map(Report::last).reduce(LogPosition.EMPTY, LogPosition::max);
+        long damaged =
+                IntStream.range(0, replicas).filter(this::countsAsDamaged).count();
+        boolean isAccepted = acceptedBeyond != null && !furthest().isBefore(acceptedBeyond);
+        boolean unsure = mayHaveLostData && !isAccepted && damaged > Shard.minorityOf(replicas);
+        LogPosition furthest = furthestReported();
         if (floor == null) {
             halted = unsure;
             if (!halted) {
@@ -144,9 +195,23 @@ final class RestartRule {
     }
 
     /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
-    private boolean countsAsDamaged(int peer) {
-        Report report = reports.get(peer);
-        return !isOut(peer) && (report == null || report.damaged);
+    private boolean countsAsDamaged(int replicaId) {
+        if (replicaId == newSeat && furthestMark().saysOut(replicaId)) {
+            return false;
+        }
+        Report report = reports.get(replicaId);
+        return replicaId == assignment % replicas
+                ? isDamaged()
+                : !isOut(replicaId) && (report == null || report.damaged);
+    }
+
+    /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */
+    private QuorumMark furthestMark() {
+        return reports.values().stream()
+                .filter(report -> log.last().isBefore(report.last) && report.last.equals(furthestReported()))
+                .findFirst()
+                .map(Report::mark)
+                .orElseGet(log::mark);
     }
 
     /**
@@ -172,6 +237,11 @@ final class RestartRule {
     /** Whether a move to this assignment has yet to be cleared. Once it is, the assignment has been filled, even if this disk forgot. */
     void setMovingIn(boolean moving) {
         movingIn = moving;
+    }
+
+    /** The replica, if any, that has a new host by a move that has yet to be cleared. */
+    void setNewSeat(int replicaId) {
+        newSeat = replicaId;
     }
 
     /** On an operator's word, this peer is waited for no longer. What only it and this replica's lost past held is lost. */

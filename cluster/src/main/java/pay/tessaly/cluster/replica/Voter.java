@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -30,15 +28,11 @@ import pay.tessaly.cluster.store.ShardLog;
 
 /** A replica in its assignment: one replica of the group, under one epoch. */
 final class Voter implements Consensus.Owner {
-    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-
     /** An election takes less. A replica that has had no leader for longer gains nothing by waiting to stop. */
     private static final long LEADERLESS_MS = 3000;
 
-    private static final long EXCLUDED_MS = 500;
-
-    /** A replica whose log was damaged says so until it has heard that a peer has the rest, so a first halt may pass. */
-    private static final int REPORTS_TO_CONFIRM_HALT = 6;
+    /** How long a leader's word stands that this replica is out, or may stop. It is repeated while it holds. */
+    private static final long WORD_STANDS_MS = 500;
 
     private final Reactor reactor;
     private final Replicas.Shared shared;
@@ -50,16 +44,17 @@ final class Voter implements Consensus.Owner {
     private final RestartRule rule;
     private final LeadershipTransfer handOver;
     private final PeerLink peers;
+    private final RollCall roll;
     private final QuorumKeeper quorum;
     private final Abandonment abandonment;
     private final FloorOffers offers;
-    private final boolean acceptsLoss;
-    private long reportsWhileHalted;
+    private final Halt halt;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
     private long ledMs;
     private long excludedUntilMs;
+    private long mayStopUntilMs;
 
     Voter(Reactor reactor, Replicas.Shared shared, Replica replica, ShardLog log, Shard shard, int replicaId) {
         this.reactor = reactor;
@@ -70,24 +65,43 @@ final class Voter implements Consensus.Owner {
         this.replicaId = replicaId;
         handOver = new LeadershipTransfer(reactor, shared.departure(), shardId, replicaId);
         epoch = shard.assignments().get(replicaId).epoch();
-        acceptsLoss = shared.lossConsent().take(shardId);
+        halt = new Halt(reactor.loop(), shared.lossConsent());
         rule = new RestartRule(
                 log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
+        rule.acceptLossBeyond(shared.lossConsent().take(shardId));
         peers = new PeerLink(reactor, log, shard, replicaId, this::onMoved);
-        quorum = new QuorumKeeper(reactor.loop(), log, replicaId);
+        roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
+        quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         offers = new FloorOffers(log);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
+        mayStopUntilMs = ledMs;
     }
 
-    /** Takes the assignment over from its last host. It must come before {@link #resume}. */
-    void inherit(HandoffState handoffState) {
-        if (handoffState.replicaId() == replicaId
-                && handoffState.epoch() + 1 == epoch
-                && handoffState.bequeathTo(log)) {
-            rule.waive();
+    /** Takes what the assignment's last host had, unless it comes too late to matter. {@link #resume} must follow. */
+    void inherit(HandoffState handoffState, Heir.Worth worth) {
+        if (handoffState.replicaId() != replicaId || handoffState.epoch() + 1 != epoch || !needsInheritance()) {
+            return;
         }
+        pause();
+        if (worth == Heir.Worth.ALL_PROMISES && !rule.mayStart() && handoffState.bequeathTo(log)) {
+            rule.waive();
+        } else if (handoffState.mergeInto(log) && worth != Heir.Worth.ENTRIES) {
+            rule.onInherited();
+        }
+    }
+
+    boolean needsInheritance() {
+        return rule.isUnfilled() && !hasLeader();
+    }
+
+    boolean isSound() {
+        return !rule.isDamaged();
+    }
+
+    boolean isHalted() {
+        return rule.isHalted();
     }
 
     /** Gives up the assignment for good. One that may lack what it once acknowledged leaves no handoff state. */
@@ -143,6 +157,9 @@ final class Voter implements Consensus.Owner {
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
         }
+        if (reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+            roll.tick(this::misses);
+        }
         if (shared.departure().hasBegun()) {
             prepareToStop();
         }
@@ -155,14 +172,16 @@ final class Voter implements Consensus.Owner {
         }
     }
 
+    /** The count of a dead leader's silence starts before it has a successor. */
+    private boolean misses(int other) {
+        return consensus != null && (consensus.isLeader() ? quorum.misses(consensus, other) : !hasLeader());
+    }
+
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
-        if (!isUpgraded()
-                || consensus == null
-                || reactor.loop().nowMs() - ledMs > LEADERLESS_MS
-                || mayStop(replicaId)) {
-            shared.departure().release(shardId);
-        }
+        long nowMs = reactor.loop().nowMs();
+        boolean isHopeless = !isUpgraded() || consensus == null || nowMs - ledMs > LEADERLESS_MS;
+        shared.departure().setReleased(shardId, isHopeless || nowMs < mayStopUntilMs || mayStop(replicaId), nowMs);
         if (isUpgraded() && batcher == null) {
             peers.broadcast(Kind.STOPPING, _ -> {});
         }
@@ -173,9 +192,6 @@ final class Voter implements Consensus.Owner {
     }
 
     private void considerMarking(ProposalBatcher current, Consensus group) {
-        if (abandonment.isPending(group)) {
-            quorum.hurry();
-        }
         QuorumMark next = isUpgraded() && !current.isMarking() ? quorum.next(group, shard()) : null;
         if (next != null) {
             current.mark(next);
@@ -226,18 +242,19 @@ final class Voter implements Consensus.Owner {
                     peers.send(from, Kind.MAY_STOP, _ -> {});
                 }
             }
-            case EXCLUDED -> excludedUntilMs = reactor.loop().nowMs() + EXCLUDED_MS;
-            case MAY_STOP -> {
-                if (shared.departure().hasBegun()) {
-                    shared.departure().release(shardId);
-                }
+            case EXCLUDED -> excludedUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
+            case MAY_STOP -> mayStopUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
+            case ROLL_CALL -> {
+                roll.onCall(message);
+                rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
+            case PRESENT -> roll.onAnswer(from, RollCall.Answer.read(message));
         }
     }
 
     /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
     private void onProbe(int from, long nonce) {
-        log.whenDurable(() -> peers.send(from, Kind.REPORT, rule.report(nonce)));
+        rule.whenReportable(() -> peers.send(from, Kind.REPORT, rule.report(nonce, isLeader())));
         if (batcher == null || shard().replicas() == Shard.MIN_REPLICAS) {
             return;
         }
@@ -257,20 +274,11 @@ final class Voter implements Consensus.Owner {
         }
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
+        Shard.Move switched = shard().switchedMove();
+        rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         Placement placement = reactor.view().placement();
-        rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId) && !acceptsLoss);
-        reportsWhileHalted = rule.isHalted() ? reportsWhileHalted + 1 : 0;
-        if (reportsWhileHalted == REPORTS_TO_CONFIRM_HALT) {
-            LOG.error(
-                    """
-                    shard {} is halted: {} of its replicas ({}) have lost their data, so the rest may lack acknowledged writes. \
-                    Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
-                    to go on from what is left, and then reconcile""",
-                    shardId,
-                    shard().majority() == 2 ? "two" : "three",
-                    shard().assignments(),
-                    shared.lossConsent().name());
-        }
+        rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId));
+        halt.onReport(rule, shard());
         startIfAllowed();
     }
 
@@ -370,7 +378,7 @@ final class Voter implements Consensus.Owner {
         if (peers.isReplaced()) {
             state = State.RETIRED;
         } else if (consensus == null) {
-            state = rule.isHalted() ? State.HALTED : State.WAITING_FOR_PEERS;
+            state = halt.shows(rule, shard()) ? State.HALTED : State.WAITING_FOR_PEERS;
         } else if (!hasLeader() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             state = State.NO_LEADER;
         } else {

@@ -20,7 +20,8 @@ public enum Format {
     HISTORY,
     BACKUP,
     RUN,
-    LOG_SUMMARY;
+    LOG_SUMMARY,
+    COPY_ID;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

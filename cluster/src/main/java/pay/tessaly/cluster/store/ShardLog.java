@@ -8,7 +8,13 @@ import pay.tessaly.base.Invariant;
 
 /** One replica's Raft log, term and epochs. Changes show at once and become durable later: see {@link #whenDurable}. */
 public final class ShardLog {
+    /** Where a log ends, and the mark that is in force there. */
+    public record End(LogPosition last, QuorumMark mark) {}
+
     private record Held(long position, Runnable task) {}
+
+    /** An append or a truncation, which ends at this position of the write-ahead log. */
+    private record Change(long position, End before) {}
 
     private final int shard;
     private final Wal wal;
@@ -16,7 +22,9 @@ public final class ShardLog {
     private final LogState state;
     private final Encoder record = new Encoder();
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private final ArrayDeque<Change> unsynced = new ArrayDeque<>();
     private long writtenUpTo;
+    private long standingUpTo;
 
     ShardLog(int shard, Wal wal, Executor loop, LogState state) {
         this.shard = shard;
@@ -50,6 +58,7 @@ public final class ShardLog {
         if (epoch > state.epochs[replicaId]) {
             state.epochs[replicaId] = epoch;
             write(start(LogState.EPOCH).number(replicaId).number(epoch));
+            standingUpTo = writtenUpTo;
         }
     }
 
@@ -58,15 +67,30 @@ public final class ShardLog {
         return state.filledAssignment;
     }
 
+    /** Whether it has been filled in this assignment, and knows of no damage since. */
+    public boolean isWholeFor(int assignment) {
+        return state.filledAssignment == assignment && !hasLost();
+    }
+
     public void markFilled(int assignment) {
         if (assignment != state.filledAssignment) {
             state.filledAssignment = assignment;
-            write(start(LogState.FILLED).number(assignment));
+            writeFilled();
         }
         if (hasLost()) {
             state.lost = LogPosition.EMPTY;
-            write(start(LogState.FILLED).number(assignment));
+            writeFilled();
         }
+    }
+
+    private void writeFilled() {
+        write(start(LogState.FILLED).number(state.filledAssignment));
+        standingUpTo = writtenUpTo;
+    }
+
+    /** Whether the epochs and the filled assignment are on disk, and so all that was written before them. */
+    public boolean isStandingDurable() {
+        return wal.isDurable(standingUpTo);
     }
 
     /**
@@ -97,14 +121,38 @@ public final class ShardLog {
     public void append(LogItem item) {
         Invariant.check(item.position().index() == last().index() + 1, "a log has no gaps");
         item.write(start(LogState.APPEND).number(state.applied.index()).number(last().term()));
+        End before = end();
         state.unapplied.add(item);
-        write(record);
+        writeChange(record, before);
     }
 
     public void truncateFrom(long index) {
         Invariant.check(index > state.applied.index(), "an applied entry is never taken back");
+        End before = end();
         state.truncateFrom(index);
-        write(start(LogState.TRUNCATE).number(index));
+        writeChange(start(LogState.TRUNCATE).number(index), before);
+    }
+
+    private void writeChange(Encoder finished, End before) {
+        dropSynced();
+        write(finished);
+        unsynced.add(new Change(writtenUpTo, before));
+    }
+
+    private void dropSynced() {
+        while (!unsynced.isEmpty() && wal.isDurable(unsynced.getFirst().position)) {
+            unsynced.remove();
+        }
+    }
+
+    public End end() {
+        return new End(last(), mark());
+    }
+
+    /** What a power cut would leave, at least. */
+    public End syncedEnd() {
+        dropSynced();
+        return unsynced.isEmpty() ? end() : unsynced.getFirst().before;
     }
 
     /** Marks the next entry as applied, and returns it. */

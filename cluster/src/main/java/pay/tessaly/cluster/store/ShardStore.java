@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
@@ -53,6 +54,7 @@ public final class ShardStore {
     private long keysAtCheckpoint;
     private double segmentsAllowed;
     private int imageBytes;
+    private volatile int copyId;
     private boolean saving;
     private boolean wantsCheckpoint;
 
@@ -88,6 +90,8 @@ public final class ShardStore {
         jobs.run(
                 () -> {
                     open(owner, start.plain());
+                    Decoder named = Format.COPY_ID.read(storage.disk(), copyIdFile());
+                    copyId = named == null ? 0 : named.count();
                     if (known != null && known.part() == CorruptException.Part.INDEX) {
                         file().dropIndex(known.getMessage());
                     }
@@ -109,6 +113,7 @@ public final class ShardStore {
 
     /** A history that is there stays. Its records are those that a peer will send, and may be the last copy. */
     private void startEmpty(Owner owner) {
+        storage.disk().delete(copyIdFile());
         storage.setAside(shard, "checkpoint");
         storage.disk().delete(Storage.folderOf(shard) + "/index");
         open(owner, owner.marksFiles() ? new HistoryChecksums.Plain(0, 0) : HistoryChecksums.Plain.ALL);
@@ -146,6 +151,28 @@ public final class ShardStore {
             history = new History(file(), jobs, snapshot.historyEnd());
             then.accept(snapshot.image());
         });
+    }
+
+    /** Tells this copy from one that was made after the folder or the checkpoint was lost. It is 0 until {@link #nameCopy}. */
+    public int copyId() {
+        return copyId;
+    }
+
+    /** Gives it an id on disk, unless it has one. */
+    public void nameCopy(Runnable then) {
+        int drawn = loop.random().nextInt(1, Integer.MAX_VALUE);
+        jobs.run(
+                () -> {
+                    if (copyId == 0) {
+                        Format.COPY_ID.write(storage.disk(), copyIdFile(), new Encoder().number(drawn));
+                        copyId = drawn;
+                    }
+                },
+                then);
+    }
+
+    private String copyIdFile() {
+        return Storage.folderOf(shard) + "/copy-id";
     }
 
     public ShardLog log() {

@@ -44,12 +44,33 @@ class HandoffStateTest {
         assertThat(HandoffState.read(new Decoder(bytes.toBytes())).bequeathTo(heir))
                 .as(why)
                 .isEqualTo(taken);
-        assertThat(heir.unapplied().stream()
-                        .map(item -> Integer.toString(item.position().term()))
-                        .collect(Collectors.joining()))
-                .isEqualTo(unapplied);
+        assertThat(unappliedTerms(heir)).isEqualTo(unapplied);
         assertThat(heir.term()).isEqualTo(taken ? TERM : 0);
         assertThat(heir.epoch(2)).isEqualTo(taken ? EPOCH : 0);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the heir has the start of the log,   11/23, 1/12,  123",
+        "the heir has another end,            11/33, 11/2,  33",
+        "the heir's log goes further,         11/22, 11/3,  3",
+        "the heir has applied another entry,  11/33, 112/,  ''"
+    })
+    void aLateHeirKeepsTheFurtherLog(
+            String why, String oldHost, String newHost, String unapplied, @TempDir Path folder) {
+        Disk disk = new FileDisk(folder);
+        ShardLog heir = log(disk, newHost);
+
+        assertThat(requireNonNull(HandoffState.of(0, 1, 3, log(disk, oldHost))).mergeInto(heir))
+                .as(why)
+                .isTrue();
+        assertThat(unappliedTerms(heir)).isEqualTo(unapplied);
+    }
+
+    private static String unappliedTerms(ShardLog log) {
+        return log.unapplied().stream()
+                .map(item -> Integer.toString(item.position().term()))
+                .collect(Collectors.joining());
     }
 
     private static ShardLog log(Disk disk, String terms) {

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,11 +49,11 @@ class RestartRuleTest {
         hear(1, 1, 5, true);
         hear(2, 1, 7, false);
         assertThat(rule.isHalted()).isTrue();
-        assertThat(rule.report(1).damaged()).isTrue();
+        assertThat(rule.report(1, false).damaged()).isTrue();
 
         hear(2, 1, 8, false);
         assertThat(rule.mayStart()).isTrue();
-        assertThat(rule.report(1).damaged()).isFalse();
+        assertThat(rule.report(1, false).damaged()).isFalse();
         assertThat(rule.trusts(at(7))).isFalse();
     }
 
@@ -118,14 +119,16 @@ class RestartRuleTest {
         start(3, false);
         hear(1, 1, 5, false);
         hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false).damaged())
                 .isTrue();
 
         Logs.grow(log, 2);
-        assertThat(rule.report(1).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1).damaged())
+        assertThat(rule.report(1, false).damaged()).isFalse();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false).damaged())
                 .isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3).report(1).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3)
+                        .report(1, false)
+                        .damaged())
                 .as("in another seat")
                 .isTrue();
     }
@@ -163,6 +166,33 @@ class RestartRuleTest {
         hear(1, stage, markedReplicaId);
         hear(2, 1, 5, false);
         assertThat(rule.mayStart()).isEqualTo(starts);
+    }
+
+    @Test
+    void onlyALeaderReportsEntriesThatItHasYetToSync() {
+        start(5, true);
+        assertThat(List.of(rule.report(1, true).last(), rule.report(1, false).last()))
+                .containsExactly(at(5), at(0));
+    }
+
+    @Test
+    void aReportWaitsForANewEpochAndForNoEntry() {
+        start(5, false);
+        List<String> sent = new ArrayList<>();
+        rule.whenReportable(() -> sent.add("beside unsynced entries"));
+        log.raiseEpoch(1, 2);
+        rule.whenReportable(() -> sent.add("beside an unsynced epoch"));
+        assertThat(sent).containsExactly("beside unsynced entries");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,true", "4,false"})
+    void anAcceptedLossCoversNoGreaterOne(long left, boolean starts) {
+        start(0, false);
+        rule.acceptLossBeyond(at(5));
+        hear(1, 1, 0, true);
+        hear(2, 1, left, false);
+        assertThat(List.of(rule.mayStart(), rule.isHalted())).containsExactly(starts, !starts);
     }
 
     /** An empty replica 0 of five. */

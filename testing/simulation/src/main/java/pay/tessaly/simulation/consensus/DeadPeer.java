@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -25,9 +26,6 @@ public final class DeadPeer implements Scenario {
     private static final long MINUTE_MS = 60_000;
     private static final long SERVING_MS = 5000;
     private static final int SAVES = 3;
-
-    /** What a node allows itself on SIGTERM. */
-    private static final long STOPPING_MS = 5000;
 
     private final World world;
     private final Timeline time;
@@ -88,7 +86,10 @@ public final class DeadPeer implements Scenario {
         dead.cutPower();
         time.passMs(time.between(1, 10_000));
         Node stopping = restarted.node();
-        Violation.unless(time.passUntil(stopping::leave, STOPPING_MS), "the node wasn't ready to stop: %s", world);
+        Violation.unless(
+                time.passUntil(stopping::leave, Departure.RELEASED_WITHIN_MS),
+                "the node wasn't ready to stop: %s",
+                world);
         restarted.kill();
         restarted.start();
         expectService("planned stops");

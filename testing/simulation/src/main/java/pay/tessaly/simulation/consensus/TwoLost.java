@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.simulation.scale.Rest;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -140,7 +141,10 @@ public final class TwoLost implements Scenario {
         List.of(first, second).forEach(Machine::cutPower);
         expectService("pairs that crashed");
         Node stopping = third.node();
-        Violation.unless(time.passUntil(stopping::leave, SERVING_MS), "the node wasn't ready to stop: %s", world);
+        Violation.unless(
+                time.passUntil(stopping::leave, Departure.RELEASED_WITHIN_MS),
+                "the node wasn't ready to stop: %s",
+                world);
         third.kill();
         third.start();
         expectService("planned stops beside two dead nodes");

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.script;
 
 import static pay.tessaly.simulation.script.PeerMessage.Kind.APPEND;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.EXCLUDED;
+import static pay.tessaly.simulation.script.PeerMessage.Kind.PRESENT;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -9,7 +10,6 @@ import java.util.function.Predicate;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
-import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -90,7 +90,7 @@ public final class Absences implements Scenario {
         takeOut(cast, message -> !message.involves(cast.absent));
         cast.absent.wipe();
         cast.absent.start();
-        stage.letThrough(message -> !message.isRaft() || message.from() != cast.absent);
+        stage.letThrough(message -> !(message.isRaft() || message.kind() == PRESENT) || message.from() != cast.absent);
         stage.passMs(2 * ELECTION_MS);
         MemoryDisk oldDisk = cast.survivor.disk().copy();
         stage.letThrough(message -> !message.involves(cast.leader));
@@ -117,7 +117,6 @@ public final class Absences implements Scenario {
     private void newHostWhileAPeerIsOut(Cast cast) {
         Machine heir = moveAssignment(cast, cast.survivor, cast.survivor);
         expectWaiting(heir, "started while another seat was out");
-        startWithout(heir);
         world.time().count("new hosts while a peer is out", 1);
     }
 
@@ -125,7 +124,6 @@ public final class Absences implements Scenario {
     private void witnessIsOut(Cast cast) {
         Machine heir = moveAssignment(cast, cast.survivor, cast.leader);
         expectWaiting(heir, "inherited with a witness that was out");
-        startWithout(heir);
         world.time().count("witnesses that are out", 1);
     }
 
@@ -142,7 +140,7 @@ public final class Absences implements Scenario {
      */
     private Machine moveAssignment(Cast cast, Machine from, Machine uninformed) {
         Predicate<PeerMessage> unawares = message -> !message.involves(cast.absent)
-                || (!message.isRaft() && message.kind() != EXCLUDED)
+                || (!message.isRaft() && message.kind() != EXCLUDED && message.kind() != PRESENT)
                 || (message.kind() == APPEND && message.to() == cast.absent);
         takeOut(cast, unawares);
         int replicaId = stage.shard().replicaIdOf(from.name());
@@ -152,15 +150,6 @@ public final class Absences implements Scenario {
                 message -> unawares.test(message) && !(stage.hasMoved(replicaId) && message.involves(uninformed)));
         stage.move(from, replicaId);
         return world.machine(stage.shard().node(replicaId));
-    }
-
-    /** The new host waits for the peer that is out, which can't be put back in without it. That needs an operator. */
-    private void startWithout(Machine heir) {
-        stage.letThrough(_ -> true);
-        stage.keepInformed(_ -> true);
-        stage.passMs(ELECTION_MS);
-        Reply forced = world.client().await("POST", "/v1/cluster/nodes/" + heir + "/start-without", "");
-        Violation.unless(forced.isSuccess(), "the operator was refused: %s", forced);
     }
 
     private void expectWaiting(Machine heir, String otherwise) {

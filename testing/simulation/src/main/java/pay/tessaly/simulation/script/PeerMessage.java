@@ -31,7 +31,9 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         STOPPING,
         MAY_STOP,
         EXCLUDED,
-        FLOOR
+        FLOOR,
+        ROLL_CALL,
+        PRESENT
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {

@@ -44,11 +44,11 @@ public final class RoundCloseCalls implements Scenario {
         world.time().count("entries on one follower that were " + (saved ? "saved" : "in doubt"), 1);
     }
 
-    /** The entry commits without the leader's disk, and then only one copy is left. */
+    /** Both followers have the entry and the leader's disk doesn't, so it must not count as saved. */
     private void onBothFollowers() {
         Machine leader = stage.leader();
-        Violation.unless(saveAndLose(leader, stage.anyBut(leader)), "a commit waited for the leader's disk");
-        world.time().count("commits on the followers alone", 1);
+        Violation.unless(!saveAndLose(leader, stage.anyBut(leader)), "a commit didn't wait for the leader's disk");
+        world.time().count("entries on the followers alone", 1);
     }
 
     private boolean saveAndLose(Machine leader, Machine wiped) {

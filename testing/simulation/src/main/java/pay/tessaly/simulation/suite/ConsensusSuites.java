@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.consensus.DeadPeer;
+import pay.tessaly.simulation.consensus.OneFailing;
 import pay.tessaly.simulation.consensus.Overload;
 import pay.tessaly.simulation.consensus.SlowDisks;
+import pay.tessaly.simulation.consensus.TwoLost;
 import pay.tessaly.simulation.script.Absences;
+import pay.tessaly.simulation.script.CutMoves;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -41,13 +44,33 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite(
                                 "absences",
-                                time -> threeNodes(time).withShards(1, 1).withLogSegmentBytes(1 << 20),
+                                time -> oneShard(threeNodes(time)),
                                 world -> List.of(new Absences(world), new ReplicasAgree(world))),
-                        30));
+                        30),
+                new Listed(new Suite("one-failing", ConsensusSuites::threeNodes, ConsensusSuites::oneFailing), 20),
+                new Listed(new Suite("five-one-failing", TwoLost::shape, ConsensusSuites::oneFailing), 10),
+                new Listed(new Suite("cut-moves", time -> oneShard(threeNodes(time)), ConsensusSuites::cutMoves), 20),
+                new Listed(
+                        new Suite("five-cut-moves", time -> oneShard(TwoLost.shape(time)), ConsensusSuites::cutMoves),
+                        10));
     }
 
     private static Shape threeNodes(Timeline time) {
         return Shape.small(time).withNodes(3, 0).withKeyTtlMs(86_400_000).withFaultyMs(1000);
+    }
+
+    private static Shape oneShard(Shape shape) {
+        return shape.withShards(1, 1).withLogSegmentBytes(1 << 20);
+    }
+
+    private static List<Scenario> oneFailing(World world) {
+        List<Scenario> parts = payments(world, 400);
+        parts.addFirst(OneFailing.play(world));
+        return parts;
+    }
+
+    private static List<Scenario> cutMoves(World world) {
+        return List.of(new CutMoves(world), new ReplicasAgree(world));
     }
 
     private static List<Scenario> deadPeer(World world) {

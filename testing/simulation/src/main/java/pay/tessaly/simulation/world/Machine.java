@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
@@ -133,12 +134,17 @@ public final class Machine {
                     host,
                     reactor -> List.of(world.gateway().endpoint(this, loops.get(reactor))),
                     (reactor, _) -> world.receiver(loops.get(reactor)));
-            if (acceptDataLoss) {
-                consent.grant(server.node().view(), name());
-            }
+            consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
             server.node().start();
         });
+    }
+
+    /** Those that a run gives to its first few faults. */
+    private List<String> lossNames() {
+        return IntStream.rangeClosed(1, 9)
+                .mapToObj(fault -> name() + '_' + fault)
+                .toList();
     }
 
     private ServerConfig config(LossConsent consent) {

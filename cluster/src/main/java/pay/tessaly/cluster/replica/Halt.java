@@ -1,0 +1,62 @@
+package pay.tessaly.cluster.replica;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogPosition;
+
+/** Tells the operator that the {@link RestartRule} has halted a replica, and what to do, once that can't pass by itself. */
+final class Halt {
+    private static final Logger LOG = LoggerFactory.getLogger(Halt.class);
+
+    /** A replica whose log was damaged says so until it has heard that a peer has the rest, so a first halt may pass. */
+    private static final int REPORTS_TO_CONFIRM = 6;
+
+    /** A move's new host says so too, until it has the old host's log. */
+    private static final long HAND_OVER_MS = 10_000;
+
+    private final Loop loop;
+    private final LossConsent consent;
+    private long reports;
+    private long sinceMs;
+    private boolean isTold;
+    private LogPosition toldOf = LogPosition.EMPTY;
+
+    Halt(Loop loop, LossConsent consent) {
+        this.loop = loop;
+        this.consent = consent;
+    }
+
+    void onReport(RestartRule rule, Shard shard) {
+        if (!rule.isHalted()) {
+            reports = 0;
+            isTold = false;
+            return;
+        }
+        sinceMs = reports++ == 0 ? loop.nowMs() : sinceMs;
+        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && !(isTold && toldOf.equals(rule.furthest()))) {
+            isTold = true;
+            toldOf = rule.furthest();
+            consent.offer(shard.id(), toldOf, loop.nowMs(), name -> advise(shard, name));
+        }
+    }
+
+    boolean shows(RestartRule rule, Shard shard) {
+        return rule.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
+    }
+
+    private static void advise(Shard shard, String name) {
+        Shard.Move move = shard.switchedMove();
+        LOG.error(
+                """
+                shard {} is halted: {} of its replicas ({}) have lost their data, so the rest may lack acknowledged writes. \
+                {}Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
+                to go on from what is left, and then reconcile""",
+                shard.id(),
+                shard.majority() == 2 ? "two" : "three",
+                shard.assignments(),
+                move == null ? "" : "If " + move.from() + " is down, start it first: a replica was moving from it. ",
+                name);
+    }
+}

@@ -1,0 +1,127 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.ShardStore;
+
+/**
+ * A copy's claim to the assignment that moves to it. It asks the old host for its log until the shard can do without, and
+ * works out what that log is {@link Worth}.
+ */
+final class Heir {
+    enum Worth {
+        /** Neither host has restarted, and this one has promised nothing yet. So it need ask nobody else. */
+        ALL_PROMISES,
+        /** This copy has been on its disk since the switch. The two are as good as one replica that has restarted. */
+        A_RESTART,
+        /** The replica still counts as damaged, but if a loss is accepted, these entries are no part of it. */
+        ENTRIES
+    }
+
+    private final Reactor reactor;
+    private final ShardStore store;
+    private final BiConsumer<String, @Nullable LogPosition> onAnswer;
+
+    /**
+     * Names this copy while it has yet to hold an assignment, or is 0. A replica that finds it in the switched move knows that
+     * the assignment has promised nothing since its last host retired, which no disk could tell it.
+     */
+    private long ticket;
+
+    private boolean isFirstRun;
+    private boolean askedWitnessesLast;
+    private @Nullable ReplicaHandoff asking;
+    private ReplicaHandoff.@Nullable Found found;
+
+    /** @param onAnswer given the old host's address, and how far it has applied if it answered in time */
+    Heir(Reactor reactor, ShardStore store, BiConsumer<String, @Nullable LogPosition> onAnswer) {
+        this.reactor = reactor;
+        this.store = store;
+        this.onAnswer = onAnswer;
+    }
+
+    /** The copy is ready for the switch. */
+    void drawTicket() {
+        store.nameCopy(() -> ticket = ticket != 0
+                ? ticket
+                : Shard.Move.ticket(store.copyId(), reactor.loop().random().nextInt() | 1));
+    }
+
+    long ticket() {
+        return ticket;
+    }
+
+    /** The assignment is this node's. Returns true, and asks, if it was switched to the ticket, which is used up either way. */
+    boolean redeemTicket(Shard shard) {
+        Shard.Move move = shard.switchedMove();
+        boolean matches = move != null && ticket != 0 && move.ticket() == ticket;
+        ticket = 0;
+        if (move != null && matches) {
+            isFirstRun = true;
+            ask(shard, move, true);
+        }
+        return matches;
+    }
+
+    /** For a replica that has neither reached its floor, nor a leader to bring it there. */
+    void askAgain(Shard shard, int replicaId, boolean isHalted) {
+        Shard.Move move = shard.switchedMove();
+        if (isAsking()
+                || found != null
+                || move == null
+                || move.replicaId() != replicaId
+                || !reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+            return;
+        }
+        boolean isOwnCopy = store.copyId() != 0 && Shard.Move.copyIdOf(move.ticket()) == store.copyId();
+        if (isOwnCopy || isHalted) {
+            ask(shard, move, isOwnCopy && !(isHalted && askedWitnessesLast));
+        }
+    }
+
+    private void ask(Shard shard, Shard.Move move, boolean needsWitnesses) {
+        Member lastHost = reactor.view().placement().member(move.from());
+        if (lastHost != null) {
+            askedWitnessesLast = needsWitnesses;
+            asking = new ReplicaHandoff(reactor, shard, move.replicaId(), lastHost.address(), answer -> {
+                asking = null;
+                found = answer;
+                onAnswer.accept(
+                        lastHost.address(),
+                        answer == null ? null : answer.state().applied());
+            });
+            asking.start(needsWitnesses);
+        }
+    }
+
+    boolean isAsking() {
+        return asking != null;
+    }
+
+    boolean hasAnswer() {
+        return found != null;
+    }
+
+    /** Gives the answer, if there is one, to the replica in its assignment. */
+    void endow(Voter voter) {
+        if (found != null) {
+            Worth witnessed = isFirstRun && found.isCertain() ? Worth.ALL_PROMISES : Worth.A_RESTART;
+            voter.inherit(found.state(), found.isWitnessed() ? witnessed : Worth.ENTRIES);
+            found = null;
+        }
+    }
+
+    void stop() {
+        if (asking != null) {
+            asking.stop();
+        }
+        asking = null;
+        found = null;
+        isFirstRun = false;
+    }
+}
