@@ -105,11 +105,16 @@ class DataFolderTest {
                         .at("/legs/1/refunded")
                         .asLong())
                 .isEqualTo(200);
-        world.time().passMs(2000);
-        assertThat(world.client()
-                        .get("/v1/search/checkouts?shopper=u&limit=100")
-                        .path("checkouts"))
-                .hasSize(COMPLETED + OPEN + 2);
+        // While the old history is being indexed, an answer may say that it isn't complete.
+        List<JsonNode> pages = new ArrayList<>();
+        for (int left = 10; left > 0; left--) {
+            world.time().passMs(200);
+            pages.add(world.client().get("/v1/search/checkouts?shopper=u&limit=100"));
+        }
+        assertThat(pages)
+                .filteredOn(page -> page.path("complete").asBoolean())
+                .isNotEmpty()
+                .allSatisfy(page -> assertThat(page.path("checkouts")).hasSize(COMPLETED + OPEN + 2));
         String capture = world.client()
                 .get("/v1/checkouts/done-7/timeline")
                 .at("/operations/1/gateway_operation")
