@@ -43,7 +43,7 @@ plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - pa
 plant any-refund-is-whole broken-bounds gateway/InFlightCall 'spoiled && longProofs.isWholeReversal(ref())' spoiled
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
-plant forget-never-sent early-resend gateway/CallSafety '!note.neverSent()' true
+plant forget-never-sent early-resend gateway/CallSafety '&= note.copies() == Copies.MAY_HAVE_RUN' '&= true'
 plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !failedByOperator' false
 plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''

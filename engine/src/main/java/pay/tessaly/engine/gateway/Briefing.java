@@ -16,23 +16,33 @@ import pay.tessaly.money.saga.Outcome;
  * entry of its own, so if the receiver's started right after {@code lastEntry}, nobody led in between. And the receiver
  * ignores a note on a call that it has sent itself. A note that is slow to arrive only lengthens the wait.
  *
- * @param lastEntry the last entry of the sender's term as leader that it saw committed
+ * @param lastEntry the last entry of the sender's term as leader that it saw committed. Across a split it is a negative number that stands for that split
  */
 public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
     /** The rest start their proofs again. */
     static final int MAX_NOTES = 10_000;
 
+    /** What is known of a call's copies. */
+    public enum Copies {
+        MAY_HAVE_RUN,
+        /** None that this cluster sent has run. */
+        NONE_OF_OURS,
+        /** Nobody's has run, and the gateway is rejecting them. Since V0_4. */
+        ALL_REJECTED;
+
+        private static final List<Copies> ALL = List.of(values());
+    }
+
     /**
-     * @param neverSent no leader of this cluster has sent a copy
      * @param ending what proof will make of the call, if sending has stopped
      * @param provableInMs when an empty look-up is that proof
      */
-    public record Note(OperationRef ref, boolean neverSent, Outcome.@Nullable Result ending, long provableInMs) {
+    public record Note(OperationRef ref, Copies copies, Outcome.@Nullable Result ending, long provableInMs) {
         private static final List<Outcome.Result> RESULTS = List.of(Outcome.Result.values());
 
         private void write(Encoder out) {
             ref.write(out);
-            out.flag(neverSent).flag(ending != null);
+            out.choice(copies).flag(ending != null);
             if (ending != null) {
                 out.choice(ending).number(provableInMs);
             }
@@ -40,10 +50,8 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
 
         private static Note read(Decoder in) {
             OperationRef ref = OperationRef.read(in);
-            boolean neverSent = in.flag();
-            return in.flag()
-                    ? new Note(ref, neverSent, in.choice(RESULTS), in.number())
-                    : new Note(ref, neverSent, null, 0);
+            Copies copies = in.choice(Copies.ALL);
+            return in.flag() ? new Note(ref, copies, in.choice(RESULTS), in.number()) : new Note(ref, copies, null, 0);
         }
     }
 

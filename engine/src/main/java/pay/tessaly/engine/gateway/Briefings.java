@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -23,7 +24,7 @@ public final class Briefings {
 
     /** For a call that this leader has opened, and holds back. */
     public void holdUnsent(OperationRef ref) {
-        held.put(ref, new Briefing.Note(ref, true, null, 0));
+        held.put(ref, new Briefing.Note(ref, Briefing.Copies.NONE_OF_OURS, null, 0));
     }
 
     /** @param mayBeHeld whether a call that the dispatcher lacks may yet come to it */
@@ -58,6 +59,8 @@ public final class Briefings {
     Briefing give(Stream<InFlightCall> open) {
         List<Briefing.Note> notes = Stream.concat(
                         held.values().stream(), open.map(InFlightCall::note).filter(Objects::nonNull))
+                .filter(note -> note.copies() != Briefing.Copies.ALL_REJECTED
+                        || dispatcher.level().atLeast(FeatureLevel.V0_4))
                 .limit(Briefing.MAX_NOTES)
                 .toList();
         return new Briefing(leader.lastEntry(), notes);

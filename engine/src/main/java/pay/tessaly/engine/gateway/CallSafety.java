@@ -2,6 +2,7 @@ package pay.tessaly.engine.gateway;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.gateway.Briefing.Copies;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -42,7 +43,7 @@ final class CallSafety {
         LOST_CLUSTER
     }
 
-    private final Origin origin;
+    private Origin origin;
     private final OperationRef.Kind kind;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
@@ -145,12 +146,16 @@ final class CallSafety {
     }
 
     /** What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. */
-    Briefing.@Nullable Note note(OperationRef ref, long nowMs) {
+    Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, long nowMs) {
         boolean neverSent = origin != Origin.NOBODY && !copySent && !earlierLeaderMayHaveSent;
+        Copies copies = neverSent || madeNothing ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
         if (provableAtMs != NEVER && !failedByOperator && doubt != Doubt.SEARCH_BEHIND) {
-            return new Briefing.Note(ref, neverSent || madeNothing, ending, Math.max(0, provableAtMs - nowMs));
+            return new Briefing.Note(ref, copies, ending, Math.max(0, provableAtMs - nowMs));
         }
-        return neverSent ? new Briefing.Note(ref, true, null, 0) : null;
+        if (firstRejectedMs != NEVER && !mayHaveRun() && !copyUnderWay) {
+            return new Briefing.Note(ref, Copies.ALL_REJECTED, null, 0);
+        }
+        return neverSent ? new Briefing.Note(ref, copies, null, 0) : null;
     }
 
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
@@ -158,10 +163,14 @@ final class CallSafety {
         if (copySent || failedByOperator || (ending != null && ending != note.ending())) {
             return;
         }
-        earlierLeaderMayHaveSent &= !note.neverSent();
+        earlierLeaderMayHaveSent &= note.copies() == Copies.MAY_HAVE_RUN;
+        if (note.copies() == Copies.ALL_REJECTED) {
+            origin = Origin.NOBODY;
+            firstRejectedMs = nowMs;
+        }
         if (note.ending() != null) {
             long resumedMs = provableAtMs;
-            madeNothing |= note.neverSent() && note.ending() == Outcome.Result.DECLINED && !barred;
+            madeNothing |= note.copies() != Copies.MAY_HAVE_RUN && note.ending() == Outcome.Result.DECLINED && !barred;
             stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
             provableAtMs = Math.min(provableAtMs, resumedMs);
         }

@@ -360,7 +360,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     Briefing.@Nullable Note note() {
         return safety == null || over || pending != null
                 ? null
-                : safety.note(ref(), dispatcher.loop().nowMs());
+                : safety.note(
+                        ref(), activity == Activity.SENDING, dispatcher.loop().nowMs());
     }
 
     void adopt(Briefing.Note note) {

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Split;
@@ -11,6 +12,8 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.engine.extension.Coverage;
+import pay.tessaly.engine.gateway.Briefing;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.saga.Ownership;
 
 /**
@@ -18,7 +21,7 @@ import pay.tessaly.money.saga.Ownership;
  * entry is proposed, and a new one starts when it is applied. Callers wait for that one commit.
  *
  * <p>So no command that was screened for the old ids is applied after the entry, no read is answered for them, and no
- * gateway call is started for them. Each side then takes its open work on as it would a dead leader's.
+ * gateway call is started for them. Each side then takes its open work on as it would that of a leader that has stepped down.
  */
 final class SplitRole implements LeaderRole {
     private static final Answer DONE = new Answer.Ok(new byte[0]);
@@ -39,21 +42,23 @@ final class SplitRole implements LeaderRole {
         wait = new Answer.Moved(machine.shard.id());
         Split origin = machine.reactor.view().placement().splits().thatMade(machine.shard.id());
         filler = origin == null ? null : new Filler(machine, leader, origin);
-        stint = new Stint(leader, true);
+        stint = new Stint(leader, leader.firstEntry());
         inner = machine.inner.lead(stint);
     }
 
-    void restart() {
+    /** The shard has given its ids up, or taken them over. */
+    void restart(boolean tookOver) {
         if (!ended) {
-            pause();
-            stint = new Stint(leader, false);
+            long follows = tookOver ? Stint.PARENTS_LAST_ENTRY : stint.lastEntry();
+            pause(Stint.NO_ENTRY);
+            stint = new Stint(leader, follows == Stint.NO_ENTRY ? Stint.NO_ENTRY : follows + 1);
             inner = machine.inner.lead(stint);
         }
     }
 
-    private void pause() {
+    private void pause(long lastEntry) {
         if (!stint.isOver()) {
-            stint.end(ended);
+            stint.end(lastEntry);
             inner.end();
         }
     }
@@ -83,7 +88,10 @@ final class SplitRole implements LeaderRole {
                 || machine.orchestrator.outbox().isSharing()) {
             return Answer.unavailable("the shard can't be split yet");
         }
-        pause();
+        pause(
+                machine.orchestrator.level().atLeast(FeatureLevel.V0_4)
+                        ? Stint.lastEntryBeforeSplit(leader, child)
+                        : Stint.NO_ENTRY);
         return null;
     }
 
@@ -93,6 +101,8 @@ final class SplitRole implements LeaderRole {
             reply.accept(wait);
         } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(machine.shard.id(), ownership)) {
             reply.accept(Answer.unavailable("a shard is being split"));
+        } else if (Query.Brief.starts(query)) {
+            brief((Query.Brief) Query.read(query), reply);
         } else if (SplitCommand.starts(query)) {
             HistoryPiece piece = HistoryPiece.of(machine.archive, HistoryPiece.Query.read(query));
             reply.accept(
@@ -102,6 +112,21 @@ final class SplitRole implements LeaderRole {
         } else {
             inner.read(query, reply);
         }
+    }
+
+    /** What the role knew of its calls before a split goes to the roles of both sides. */
+    private void brief(Query.Brief brief, Consumer<Answer> reply) {
+        long lastEntry = brief.briefing().lastEntry();
+        if (lastEntry == Stint.PARENTS_LAST_ENTRY && ownership.isFilling()) {
+            reply.accept(wait);
+            return;
+        }
+        if (lastEntry < Stint.PARENTS_LAST_ENTRY && lastEntry + 1 == stint.firstEntry()) {
+            var forChild =
+                    new Briefing(Stint.PARENTS_LAST_ENTRY, brief.briefing().notes());
+            machine.reactor.router().read(ownership.lastHeir(), new Query.Brief(forChild), 0, _ -> {});
+        }
+        inner.read(new Decoder(brief.toBytes()), reply);
     }
 
     @Override
@@ -123,6 +148,6 @@ final class SplitRole implements LeaderRole {
     @Override
     public void end() {
         ended = true;
-        pause();
+        pause(leader.lastEntry());
     }
 }

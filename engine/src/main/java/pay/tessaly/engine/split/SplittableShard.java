@@ -89,7 +89,7 @@ public final class SplittableShard implements StateMachine {
             orchestrator.spoiledKeys().write(given::contains, out);
         }
         HandoverPart.appendAll(archive, child, out.toBytes());
-        restartRole();
+        restartRole(false);
     }
 
     private void copy(HistoryPiece piece) {
@@ -124,12 +124,12 @@ public final class SplittableShard implements StateMachine {
         if (in.remaining() > 0) {
             orchestrator.spoiledKeys().load(in);
         }
-        restartRole();
+        restartRole(true);
     }
 
-    private void restartRole() {
+    private void restartRole(boolean tookOver) {
         if (role != null) {
-            role.restart();
+            role.restart(tookOver);
         }
     }
 

@@ -6,21 +6,30 @@ import pay.tessaly.cluster.statemachine.Leader;
 /** A part of a term as leader. To a role that is given one, its end is the end of the term. */
 final class Stint implements Leader {
     /** Next to no entry, so that no role takes another part of a term for its neighbour. */
-    private static final long NO_ENTRY = -2;
+    static final long NO_ENTRY = -2;
+
+    /** What a child's first part as owner follows. A child has only one, and only the leader that gave it its ids briefs it. */
+    static final long PARENTS_LAST_ENTRY = -4;
 
     private final Leader leader;
-    private final boolean startsTerm;
-    private boolean endsTerm;
+    private final long firstEntry;
+    private long lastEntry = NO_ENTRY;
     private boolean over;
 
-    Stint(Leader leader, boolean startsTerm) {
+    /** @param firstEntry the term's, or one more than a negative number that stands for a split */
+    Stint(Leader leader, long firstEntry) {
         this.leader = leader;
-        this.startsTerm = startsTerm;
+        this.firstEntry = firstEntry;
     }
 
-    void end(boolean withTerm) {
+    /** Stands for this term's split for this child, and lies next to no other such number. */
+    static long lastEntryBeforeSplit(Leader leader, int child) {
+        return PARENTS_LAST_ENTRY - 2 * (1 + (leader.firstEntry() << Short.SIZE) + child);
+    }
+
+    void end(long withEntry) {
         over = true;
-        endsTerm = withTerm;
+        lastEntry = withEntry;
     }
 
     boolean isOver() {
@@ -51,12 +60,12 @@ final class Stint implements Leader {
 
     @Override
     public long firstEntry() {
-        return startsTerm ? leader.firstEntry() : NO_ENTRY;
+        return firstEntry;
     }
 
     @Override
     public long lastEntry() {
-        return endsTerm ? leader.lastEntry() : NO_ENTRY;
+        return lastEntry;
     }
 
     @Override

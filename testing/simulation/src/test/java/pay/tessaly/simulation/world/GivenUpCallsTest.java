@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.fault.Restarts;
 
 /** A call that a leader has stopped sending stays stopped, and its wait goes on, whoever has it next. */
 class GivenUpCallsTest extends DoubtWorld {
@@ -55,13 +57,20 @@ class GivenUpCallsTest extends DoubtWorld {
         assertThat(refunds).extracting(this::status).containsOnly("failed");
     }
 
-    /** Its next leader can't know that no copy went unanswered. */
     @Test
-    @ExpectedToFail(value = "split-strands-rejected-refunds", withExceptions = AssertionError.class)
     void rejectedRefundsFailAcrossASplitInTheirFirstTenSeconds() {
         List<String> refunds = refundsThatGet(REJECTION);
         split();
-        time.passMs(120_000);
+        time.passMs(59_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
+    void rejectedRefundsFailAcrossAPlannedRestartInTheirFirstTenSeconds() {
+        List<String> refunds = refundsThatGet(REJECTION);
+        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        time.passMs(70_000);
 
         assertThat(refunds).extracting(this::status).containsOnly("failed");
     }
