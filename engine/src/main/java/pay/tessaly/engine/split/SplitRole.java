@@ -88,11 +88,15 @@ final class SplitRole implements LeaderRole {
                 || machine.orchestrator.outbox().isSharing()) {
             return Answer.unavailable("the shard can't be split yet");
         }
-        pause(
-                machine.orchestrator.level().atLeast(FeatureLevel.V0_4)
-                        ? Stint.lastEntryBeforeSplit(leader, child)
-                        : Stint.NO_ENTRY);
+        pause(lastEntryBefore(child));
         return null;
+    }
+
+    /** An older node would take a child's briefing for a stray one. */
+    private long lastEntryBefore(int child) {
+        return machine.orchestrator.level().atLeast(FeatureLevel.V0_4)
+                ? Stint.lastEntryBeforeSplit(leader, child)
+                : Stint.NO_ENTRY;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
 
@@ -9,10 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What counts as proof that a call made nothing. */
 class AbsenceTest extends DoubtWorld {
@@ -210,21 +215,39 @@ class AbsenceTest extends DoubtWorld {
     /** The first reversal is made unseen, so the gateway declines every later one, and says so by a callback. */
     @Test
     void aReversalsDeclineByCallbackLooksForAnEarlierAttempt() {
-        breach("\"search_lag_ms\": 10000");
+        long hiddenUntilMs = time.nowMs() + 10_000;
         world.gateway().intercept(request -> {
-            if (request.target().equals("/v1/refunds")) {
-                world.gateway()
-                        .setWeather(Weather.parse(
-                                sent("/v1/refunds") == 1
-                                        ? "{\"error_500_after\": 1, \"lose_callback\": 1}"
-                                        : "{\"async\": 1}"));
+            if (time.nowMs() < hiddenUntilMs
+                    && isSearch(request)
+                    && request.target().contains(":x:")) {
+                return json(200, "{\"operations\": []}");
             }
-            return null;
+            if (time.nowMs() < hiddenUntilMs && request.target().matches("/v1/settlements.after=[1-9].*")) {
+                return new Response(
+                        200, Headers.NONE, "seq,id,type,reference,parent,currency,amount\n".getBytes(UTF_8));
+            }
+            if (!request.target().equals("/v1/refunds")) {
+                return null;
+            }
+            weather(HIDDEN);
+            time.afterMs(50, this::calm);
+            return request.headers().get("idempotency-key").endsWith(":1") ? null : declineByCallback(request);
         });
-        time.passMs(10_000);
         order(CHECKOUT, "tok_decline_second_capture");
         time.passMs(70_000);
 
         assertThat(status(CHECKOUT)).isEqualTo("compensated");
+    }
+
+    private Response declineByCallback(Request refund) {
+        ObjectNode operation = (ObjectNode) Json.MAPPER.readTree(refund.body());
+        operation
+                .put("id", "op_" + requests.size())
+                .put("type", "refund")
+                .put("currency", "USD")
+                .set("parent", operation.path("capture"));
+        time.afterMs(
+                300, () -> world.gateway().callBack("{\"operation\": " + operation.put("status", "declined") + '}'));
+        return json(202, operation.put("status", "pending").toString());
     }
 }
