@@ -8,7 +8,9 @@ public final class CorruptException extends RuntimeException {
         /** It is rebuilt from the history. */
         INDEX,
         /** The copy is set aside, and a new one is made. */
-        WHOLE_COPY
+        WHOLE_COPY,
+        /** A committed command, of which the peers have the same bytes. The replica halts until its node starts again. */
+        COMMAND
     }
 
     private final Part part;
@@ -32,6 +34,10 @@ public final class CorruptException extends RuntimeException {
 
     public static CorruptException inIndex(String message) {
         return new CorruptException(message, Part.INDEX, 0);
+    }
+
+    public static CorruptException inCommand(String message) {
+        return new CorruptException(message, Part.COMMAND, 0);
     }
 
     public Part part() {

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -54,7 +56,12 @@ final class Batch {
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
             Consumer<Answer> reply = own == null ? null : own.replies.get(i);
-            stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
+            try {
+                stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
+            } catch (MalformedException wrong) {
+                // Skipping it could part this replica from its peers.
+                throw CorruptException.inCommand("a committed command is malformed: " + wrong.getMessage());
+            }
             if (own != null && reply != null) {
                 own.replies.set(i, null);
                 reply.accept(new Answer.Ok(result.toBytes()));

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -22,7 +23,6 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
-import pay.tessaly.cluster.store.Storage;
 
 /**
  * One spell as a shard's leader. It works in rounds: a batch of commands or, if there are none, a bare confirmation.
@@ -50,7 +50,7 @@ final class ProposalBatcher implements Leader {
     private final View view;
     private final RoundPacer pacer;
     private final Consensus consensus;
-    private final Storage storage;
+    private final BooleanSupplier lacksRoom;
     private final Executor guard;
     private final Encodable machine;
     private final LeaderRole leaderRole;
@@ -80,7 +80,7 @@ final class ProposalBatcher implements Leader {
     ProposalBatcher(
             Reactor reactor,
             Consensus consensus,
-            Storage storage,
+            BooleanSupplier lacksRoom,
             StateMachine stateMachine,
             Executor guard,
             long firstEntry) {
@@ -92,7 +92,7 @@ final class ProposalBatcher implements Leader {
         view = reactor.view();
         pacer = new RoundPacer(loop.nowMs());
         this.consensus = consensus;
-        this.storage = storage;
+        this.lacksRoom = lacksRoom;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;
         countedSinceMs = loop.nowMs();
         leaderRole = stateMachine.lead(this);
@@ -347,7 +347,7 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public boolean isDiskNearlyFull() {
-        return storage.isNearlyFull();
+        return lacksRoom.getAsBoolean();
     }
 
     @Override

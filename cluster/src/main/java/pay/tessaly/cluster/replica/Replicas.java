@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
@@ -108,14 +109,21 @@ public final class Replicas {
     }
 
     private void reopen(int shard, CorruptException damage) {
+        reopening.add(shard);
+        requireNonNull(byShard.remove(shard)).close();
+        if (damage.part() == CorruptException.Part.COMMAND) {
+            LOG.error("{}. This copy of shard {} halts until its node starts again", damage.getMessage(), shard);
+            reactor.view()
+                    .replicas()
+                    .put(shard, new ReplicaStatus(shard, ReplicaStatus.State.HALTED, 0, false, reactor.index(), 0));
+            return;
+        }
         boolean setAside = damage.part() == CorruptException.Part.WHOLE_COPY;
         LOG.error(
                 "{}. This copy of shard {} {}",
                 damage.getMessage(),
                 shard,
                 setAside ? "is set aside, and a new one will be made from its peers" : "stops until that is repaired");
-        reopening.add(shard);
-        requireNonNull(byShard.remove(shard)).close();
         shared.storage.reopen(shard, setAside, reactor.loop(), () -> {
             reopening.remove(shard);
             open(shard, damage);

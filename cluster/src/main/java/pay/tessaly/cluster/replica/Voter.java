@@ -309,7 +309,7 @@ final class Voter implements Consensus.Owner {
                 batcher = new ProposalBatcher(
                         reactor,
                         requireNonNull(consensus),
-                        shared.storage(),
+                        this::lacksRoom,
                         applier.current(),
                         replica::guarded,
                         committed.position().index());
@@ -386,6 +386,14 @@ final class Voter implements Consensus.Owner {
             state = rule.hasReachedFloor() && consensus.isCurrent() && isIn ? State.CURRENT : State.CATCHING_UP;
         }
         return new ReplicaStatus(shardId, state, epoch, isLeader(), reactor.index(), 0);
+    }
+
+    private boolean lacksRoom() {
+        return shared.storage().isNearlyFull()
+                || reactor.view()
+                        .shortDisks()
+                        .areNeededBy(
+                                shard(), log.mark()::excludes, reactor.loop().nowMs());
     }
 
     private Shard shard() {

@@ -2,6 +2,8 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
@@ -11,9 +13,11 @@ import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** Splits and drains count on no node that is dead or short of disk. */
+/** Splits, drains and new work count on no node that is dead or short of disk. */
 class UnfitHostTest {
     private static final int SHARDS = 6;
+    private static final String ORDER = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "legs": [{"seller": "s", "amount": 5}]}""";
 
     private final Timeline time = new Timeline(1, null);
     private final World world =
@@ -54,6 +58,32 @@ class UnfitHostTest {
         assertThat(drain.text("detail")).contains("start n3 again");
         assertThat(world.client().await("DELETE", "/v1/cluster/nodes/n3", "").status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void newWorkIsRefusedOnceEveryMajorityHasAShortDisk() {
+        World three = new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
+        three.found();
+        Machine healthy = three.machine("n0");
+        three.machine("n1").disk().setNearlyFull(true);
+        assertThat(submit(three, healthy, "one-short")).isEqualTo(202);
+
+        three.machine("n2").disk().setNearlyFull(true);
+        assertThat(submit(three, healthy, "two-short")).isEqualTo(429);
+
+        three.machine("n2").disk().setNearlyFull(false);
+        assertThat(submit(three, healthy, "room-again")).isEqualTo(202);
+
+        three.machine("n2").kill();
+        assertThat(submit(three, healthy, "short-and-dead")).isEqualTo(429);
+    }
+
+    private int submit(World cluster, Machine at, String id) {
+        time.passMs(20_000);
+        List<Reply> replies = new ArrayList<>();
+        cluster.client().call(at, "PUT", "/v1/checkouts/" + id, ORDER, replies::add);
+        time.passMs(5000);
+        return replies.getFirst().status();
     }
 
     private Placement split() {

@@ -1,0 +1,15 @@
+# bad-command-stops-every-replica
+
+**Found by** a model's reading of this project's manual and journal.
+
+**How it showed.** It was never seen. A committed command that can't be decoded stopped each node that applied it, and again at every start, with all their other shards. The test makes one from a setting that no placement can hold.
+
+**Cause.** Skipping such a command could part a replica from its peers, so the node was stopped on purpose.
+
+**Fix.** Only that replica halts. It keeps its files, shows as `halted`, and tries again when its node next starts.
+
+**Cost.** None.
+
+**Test.** `BadCommandTest`.
+
+**Still open: the shard itself stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen. `BadCommandTest.theShardGoesOn` is expected to fail.
