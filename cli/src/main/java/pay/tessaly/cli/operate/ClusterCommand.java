@@ -17,6 +17,10 @@ import tools.jackson.databind.JsonNode;
 public final class ClusterCommand extends RemoteCommand {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration FAILOVER = Duration.ofSeconds(2);
+
+    /** Shards that can go on have a leader by then. */
+    private static final Duration RESTART = Duration.ofSeconds(5);
+
     private static final Duration STUCK = Duration.ofSeconds(30);
 
     @Command(
@@ -59,7 +63,10 @@ public final class ClusterCommand extends RemoteCommand {
             })
     int remove(@Parameters(paramLabel = "NODE", description = "Its name.") String node) throws InterruptedException {
         if (staysStoppedWithout(node)) {
-            forceStart(node);
+            List<String> awaited = forceStart(node);
+            if (!awaited.isEmpty()) {
+                throw CommandFailure.unsettled(stillWaiting(node, awaited) + " Then run this command again.");
+            }
         }
         requireMajorities(report(), node);
         remote().call("DELETE", pathOf(node));
@@ -75,10 +82,11 @@ public final class ClusterCommand extends RemoteCommand {
             description = "Let the shards that wait for a dead node go on without it. " + Outage.RISK)
     int startWithout(@Parameters(paramLabel = "NODE", description = "The dead node's name.") String node)
             throws InterruptedException {
-        forceStart(node);
+        List<String> awaited = forceStart(node);
         output.say(
                 report().json(),
-                "Every shard of " + node + " has a leader. Start " + node + " again when you can, or remove it.");
+                (awaited.isEmpty() ? "Every shard of " + node + " has a leader." : stillWaiting(node, awaited))
+                        + " Remove " + node + ", or move its data folder aside and start it on an empty one.");
         return 0;
     }
 
@@ -131,8 +139,18 @@ public final class ClusterCommand extends RemoteCommand {
         return new Outage(report()).waitsFor(node);
     }
 
-    /** The order reaches only the replicas that are running, so it is repeated for those that were still loading. */
-    private void forceStart(String node) throws InterruptedException {
+    private static String stillWaiting(String node, List<String> awaited) {
+        return "The shards no longer wait for %s, but some still do for %s. Start that node, or run `tpay cluster start-without %s`."
+                .formatted(node, String.join(" or ", awaited), awaited.getFirst());
+    }
+
+    /**
+     * The order reaches only the replicas that are running, so it is repeated for those that were still loading. Once it has been
+     * given, nothing that follows is a refusal.
+     *
+     * @return the other dead nodes that its shards still wait for
+     */
+    private List<String> forceStart(String node) throws InterruptedException {
         requireMajorities(report(), node);
         String path = pathOf(node) + "/start-without";
         if (!remote().call("POST", path).path("shards").isEmpty()) {
@@ -144,13 +162,19 @@ public final class ClusterCommand extends RemoteCommand {
             ClusterReport report = report();
             Outage outage = new Outage(report);
             if (!outage.hasStopped(node)) {
-                return;
+                return List.of();
             }
-            if (outage.blocks(node) || System.nanoTime() - startNanos > STUCK.toNanos()) {
-                throw failure(outage);
+            long waitedNanos = System.nanoTime() - startNanos;
+            if (outage.blocks(node) || waitedNanos > STUCK.toNanos()) {
+                throw CommandFailure.unsettled(
+                        "The order to go on without " + node + " stands, but:\n" + String.join("\n", outage.advice()));
             }
             if (outage.waitsFor(node)) {
                 remote().call("POST", path);
+            }
+            List<String> awaited = outage.othersAwaitedBeside(node);
+            if (!awaited.isEmpty() && waitedNanos > RESTART.toNanos()) {
+                return awaited;
             }
         }
     }

@@ -33,15 +33,30 @@ record Outage(ClusterReport report) {
 
     /** Whether some shard of this node can't get a leader unless someone acts. */
     boolean blocks(String node) {
-        return stopped()
-                .filter(shard ->
-                        isDirectory(shard) || texts(shard.path("replicas")).contains(node))
+        return stoppedOf(node)
                 .anyMatch(shard -> !hasMajority(shard) || !in("halted", shard).isEmpty());
     }
 
     boolean hasStopped(String node) {
+        return stoppedOf(node).findAny().isPresent();
+    }
+
+    /** The other nodes that are down, if each stopped shard of this node has one of them, and no replica that is still loading. */
+    List<String> othersAwaitedBeside(String node) {
+        List<List<String>> others = stoppedOf(node)
+                .map(shard -> in("down", shard).stream()
+                        .filter(down ->
+                                !down.equals(node) && in("loading", shard).isEmpty())
+                        .toList())
+                .toList();
+        return others.contains(List.of())
+                ? List.of()
+                : others.stream().flatMap(List::stream).distinct().sorted().toList();
+    }
+
+    private Stream<JsonNode> stoppedOf(String node) {
         return stopped()
-                .anyMatch(shard ->
+                .filter(shard ->
                         isDirectory(shard) || texts(shard.path("replicas")).contains(node));
     }
 
