@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Disk;
@@ -19,6 +20,7 @@ import pay.tessaly.cluster.host.Disk;
  */
 final class Segments {
     private static final String FOLDER = "log";
+    private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,8}");
     private static final int OFFSET_BITS = 32;
     private static final int MAX_SPARE = 4;
     private static final int PAGE_BYTES = 4096;
@@ -45,7 +47,16 @@ final class Segments {
     }
 
     static List<Long> list(Disk disk) {
-        return disk.list(FOLDER).stream().map(Long::valueOf).sorted().toList();
+        return numbersIn(disk, FOLDER);
+    }
+
+    /** Other names aren't the node's, such as the {@code lost+found} of a volume that is mounted there. */
+    static List<Long> numbersIn(Disk disk, String folder) {
+        return disk.list(folder).stream()
+                .filter(NUMBER.asMatchPredicate())
+                .map(Long::valueOf)
+                .sorted()
+                .toList();
     }
 
     /** The files from here on are never reused. They hold entries behind a gap, so an operator may need them. */

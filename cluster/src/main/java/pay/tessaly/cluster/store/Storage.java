@@ -51,8 +51,9 @@ public final class Storage {
         summaries = new LogSummary.Copies(host.disk());
         summaryWriter = host.workers().get();
         LogSummary summary = summaries.read();
-        List<Integer> shards =
-                host.disk().list(SHARDS).stream().map(Integer::valueOf).toList();
+        List<Integer> shards = Segments.numbersIn(host.disk(), SHARDS).stream()
+                .map(Long::intValue)
+                .toList();
         Recovery recovery = new Recovery(host.disk(), node, shards, summary, damage);
         foundClusterId = recovery.clusterIds().stream().findFirst().orElse(View.NO_CLUSTER);
         recovery.clusterIds().forEach(this::requireOwnCluster);
