@@ -3,6 +3,7 @@ package pay.tessaly.cluster.raft;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.model.message.RaftMessage;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.ShardLog;
 
@@ -24,6 +26,8 @@ final class RaftMember {
     private static final int MAX_ENTRIES_AN_APPEND = 512;
 
     private static final int TRIM_EVERY_ENTRIES = 2048;
+
+    private static final int MAX_PENDING_ENTRIES = 1000;
 
     /** What the library asks for. */
     interface Listener {
@@ -61,7 +65,7 @@ final class RaftMember {
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
                 .setRestoredState(store.restore(self(), RaftCodec.members(replicas)))
-                .setConfig(config(log.applied().index()))
+                .setConfig(config(log.applied().index(), log.last().index()))
                 .setExecutor(tasks)
                 .setClock(tasks)
                 .setRandom(new Random(loop.random().nextLong()))
@@ -72,6 +76,9 @@ final class RaftMember {
                     if (report.getReason() == RaftNodeReportReason.ROLE_CHANGE) {
                         guarded(listener::roleChanged);
                     }
+                    if (report.getStatus() == RaftNodeStatus.TERMINATED) {
+                        onEnded(new IllegalStateException("the consensus library has ended a replica"));
+                    }
                 })
                 .build();
     }
@@ -79,8 +86,9 @@ final class RaftMember {
     /**
      * The library trims its log at each multiple of a count, and keeps the last tenth. If that reaches back before the
      * entry that it was started from, it takes the missing entries to be there. So the count is chosen to avoid that.
+     * Its log is a ring of a fixed size, which must have room for the entries that it starts with.
      */
-    static RaftConfig config(long startIndex) {
+    static RaftConfig config(long startIndex, long lastIndex) {
         int trimEvery = TRIM_EVERY_ENTRIES;
         while (trimEvery - startIndex % trimEvery <= trimEvery / 10 + 1) {
             trimEvery++;
@@ -89,7 +97,7 @@ final class RaftMember {
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(Consensus.HEARTBEAT_TIMEOUT_MS * Tasks.SPEED_UP / 1000)
                 .setLeaderElectionTimeoutMillis(ElectionTimer.TIMEOUT_MS * Tasks.SPEED_UP)
-                .setMaxPendingLogEntryCount(1000)
+                .setMaxPendingLogEntryCount(MAX_PENDING_ENTRIES + Math.toIntExact(lastIndex - startIndex))
                 .setAppendEntriesRequestBatchSize(MAX_ENTRIES_AN_APPEND)
                 .setCommitCountToTakeSnapshot(trimEvery)
                 .setTransferSnapshotsFromFollowersEnabled(false)
@@ -134,7 +142,14 @@ final class RaftMember {
     }
 
     void start() {
-        node.start();
+        node.start().whenComplete((_, failure) -> onEnded(failure));
+    }
+
+    /** The library would only log it, and leave a replica that answers nothing. */
+    private void onEnded(@Nullable Throwable failure) {
+        if (failure != null && !tasks.isStopped()) {
+            tasks.fail(failure);
+        }
     }
 
     void handle(RaftMessage message) {

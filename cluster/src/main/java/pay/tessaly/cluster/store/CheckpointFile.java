@@ -30,6 +30,7 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
         Lineage lineage = Lineage.read(in);
         Checkpoint checkpoint = Checkpoint.read(in);
         checkpoint.log().lineage = lineage;
+        checkpoint.log().noteCommitted(lineage.end());
         return new CheckpointFile(checkpoint, owner, plain);
     }
 
@@ -37,7 +38,8 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
     static Draft draft(Checkpoint checkpoint) {
         Encoder bytes = new Encoder(checkpoint.image().length + 1024);
         checkpoint.write(bytes);
-        return new Draft(bytes, checkpoint.log().lineage);
+        return new Draft(
+                bytes, checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
     }
 
     record Draft(Encoder checkpoint, Lineage lineage) {

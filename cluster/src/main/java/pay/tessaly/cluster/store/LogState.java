@@ -67,6 +67,20 @@ final class LogState implements Encodable {
         return result.endingAt(end);
     }
 
+    /** The last entry that is known to be committed. A replica that waits for a repair has applied far less. */
+    LogPosition committed() {
+        return unapplied.stream()
+                .map(LogItem::position)
+                .filter(position -> position.index() <= committedIndex)
+                .reduce(applied, LogPosition::max);
+    }
+
+    void noteCommitted(LogPosition position) {
+        if (unapplied.stream().anyMatch(item -> item.position().equals(position))) {
+            committedIndex = position.index();
+        }
+    }
+
     void truncateFrom(long index) {
         while (!unapplied.isEmpty() && last().index() >= index) {
             unapplied.removeLast();
@@ -96,7 +110,7 @@ final class LogState implements Encodable {
                 // Raft's own check. After a lost stretch of records it leaves an old log, never a spliced one.
                 if (last().equals(new LogPosition(previousTerm, item.position().index() - 1))) {
                     unapplied.add(item);
-                    committedIndex = committed;
+                    committedIndex = Math.max(committedIndex, committed);
                 } else {
                     lost = lost.max(item.position());
                 }

@@ -9,7 +9,7 @@ class ConsensusTest {
     @Test
     void theLibraryNeverKeepsEntriesFromBeforeItsStart() {
         for (long start = 0; start < 20_000; start++) {
-            int every = RaftMember.config(start).getCommitCountToTakeSnapshot();
+            int every = RaftMember.config(start, start).getCommitCountToTakeSnapshot();
             long firstTrim = start - start % every + every;
             assertThat(firstTrim - RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(every))
                     .isGreaterThanOrEqualTo(start);
