@@ -253,6 +253,9 @@ public final class Exchange {
     }
 
     private BiConsumer<Shard, Answer> collect(List<Shard> shards, Consumer<List<Decoder>> then) {
+        if (shards.isEmpty()) {
+            resume(() -> then.accept(List.of()));
+        }
         Map<Integer, Decoder> answers = new HashMap<>();
         return (shard, answer) -> run(() -> {
             answers.put(shard.id(), open(answer));

@@ -39,6 +39,11 @@ public final class Views {
         ThreeDSecureJson.writeAction(checkout, json);
     }
 
+    /** A search shows no token to any key. */
+    public static BiConsumer<Checkout, JsonGenerator> foundCheckoutFor(ApiKey key) {
+        return key.scope() == Scope.ADMIN ? Views::checkoutForWebhook : Views::checkoutWithoutToken;
+    }
+
     public static void checkoutForWebhook(Checkout checkout, JsonGenerator json) {
         checkoutWithoutToken(checkout, json);
         ThreeDSecureJson.writeAction(checkout, json);

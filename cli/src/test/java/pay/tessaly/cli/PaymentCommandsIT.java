@@ -28,6 +28,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cli.local.Ports;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Debt;
 import pay.tessaly.client.Order;
@@ -178,7 +179,14 @@ class PaymentCommandsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"checkout get c --wait -1", "balance platform:fees", "payout-hold list", "cluster split"})
+    @ValueSource(
+            strings = {
+                "checkout get c --wait -1",
+                "balance platform:fees",
+                "payout-hold list",
+                "cluster split",
+                "balance s --url ftp://a"
+            })
     void flagsThatCannotBeRightAreBadUsage(String line) throws Exception {
         Tpay.start(folder, Map.of("TPAY_KEY", key), line.split(" ")).expectExit(2);
     }
@@ -226,6 +234,17 @@ class PaymentCommandsIT {
     @Test
     void aCursorMayBeginAsAnOptionDoes() throws Exception {
         assertThat(tpay(1, "events --after -hX")).contains("not a cursor that this cluster gave out");
+    }
+
+    @Test
+    void aCommandGoesOnTryingWhileNoNodeTakesConnections() throws Exception {
+        long startedNanos = System.nanoTime();
+        String nobody = Ports.random(3).nodeUrls().getFirst().toString();
+
+        Tpay.start(folder, Map.of("TPAY_URL", nobody, "TPAY_KEY", key), "balance", "s")
+                .expectExit(1);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startedNanos)).isGreaterThan(Duration.ofSeconds(16));
     }
 
     @Test

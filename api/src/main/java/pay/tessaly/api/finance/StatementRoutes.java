@@ -1,6 +1,7 @@
 package pay.tessaly.api.finance;
 
 import java.util.List;
+import java.util.function.Consumer;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
@@ -9,6 +10,7 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.payout.Payout;
@@ -62,23 +64,29 @@ public final class StatementRoutes {
                 new Span(spans[2], spans[3]),
                 Ledgers.limit(exchange),
                 Ledgers.isSecond(target, "order", "oldest", "newest"));
-        PeriodClose.await(
-                exchange,
-                List.of(Ledgers.of(exchange, seller)),
-                timesMs.to(),
-                closed -> Ledgers.ask(exchange, Ledgers.of(exchange, seller), query, answer -> {
-                    var view = new StatementView(
-                            exchange.placement(),
-                            Ledgers.of(exchange, seller).index(),
-                            query,
-                            Statement.read(answer),
-                            closed);
-                    if (csv) {
-                        exchange.respond(view.csv(major));
-                    } else {
-                        exchange.json(200, view::json);
-                    }
-                }));
+        Shard shard = Ledgers.of(exchange, seller);
+        Consumer<Boolean> answer = closed -> Ledgers.ask(exchange, shard, query, page -> {
+            var view = new StatementView(exchange.placement(), shard.index(), query, Statement.read(page), closed);
+            if (csv) {
+                exchange.respond(view.csv(major));
+            } else {
+                exchange.json(200, view::json);
+            }
+        });
+        PeriodClose.await(exchange, List.of(shard), timesMs.to(), closed -> {
+            if (closed && !query.whole().equals(Span.UNSET)) {
+                // The first page fixed the entries of all, and may have been read while more could be posted.
+                var anew = new LedgerQuery.StatementPage(
+                        seller, query.currency(), timesMs, Span.UNSET, Span.UNSET, 1, false);
+                Ledgers.ask(
+                        exchange,
+                        shard,
+                        anew,
+                        first -> answer.accept(Statement.read(first).whole().equals(query.whole())));
+            } else {
+                answer.accept(closed);
+            }
+        });
     }
 
     private static void payouts(Exchange exchange) {

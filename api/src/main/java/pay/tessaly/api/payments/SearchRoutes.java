@@ -67,7 +67,11 @@ public final class SearchRoutes {
 
     private static void show(Exchange exchange, OrderSearch.Page page) {
         exchange.json(200, json -> {
-            Json.objects(json, "checkouts", page.sagas(), each -> Views.checkoutWithoutToken((Checkout) each, json));
+            Json.objects(
+                    json,
+                    "checkouts",
+                    page.sagas(),
+                    each -> Views.foundCheckoutFor(exchange.key()).accept((Checkout) each, json));
             page.writePaging(json.writeBooleanProperty("complete", page.isComplete()));
         });
     }

@@ -54,7 +54,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     @Override
     public Integer call() throws InterruptedException {
         if (sendUnsent && !resume && !finish) {
-            throw new CommandFailure("--send-unsent needs --resume");
+            throw CommandFailure.misuse("--send-unsent needs --resume");
         }
         // It fails at once on a cluster that isn't promoted, which would never catch up.
         remote().call("POST", RESTORE + "/book");

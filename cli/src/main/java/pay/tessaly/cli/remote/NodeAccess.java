@@ -21,9 +21,8 @@ public final class NodeAccess {
     public static final String URL_VARIABLE = "TPAY_URL";
     public static final String KEY_VARIABLE = "TPAY_KEY";
 
-    /** Enough for a shard, or the directory, to elect a leader. */
-    private static final Retries RETRIES =
-            Retries.DEFAULT.withDeadline(Duration.ofSeconds(20)).quickWhenUnreachable();
+    /** Enough for a node to restart, or for a shard to elect a leader. */
+    private static final Retries RETRIES = Retries.DEFAULT.withDeadline(Duration.ofSeconds(20));
 
     @Option(
             names = "--url",
@@ -40,7 +39,7 @@ public final class NodeAccess {
             Destination destination = destination();
             return new Remote(new Connection(destination.urls(), destination.key(), RETRIES));
         } catch (IllegalArgumentException e) {
-            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+            throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }
     }
 
@@ -77,8 +76,8 @@ public final class NodeAccess {
     private static URI parse(String url) {
         try {
             return URI.create(url);
-        } catch (IllegalArgumentException e) {
-            throw new CommandFailure("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'", e);
+        } catch (IllegalArgumentException _) {
+            throw CommandFailure.misuse("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
         }
     }
 

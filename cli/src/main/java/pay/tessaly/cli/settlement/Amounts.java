@@ -1,6 +1,8 @@
 package pay.tessaly.cli.settlement;
 
 import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import pay.tessaly.money.journal.Currencies;
@@ -11,26 +13,74 @@ public enum Amounts {
     MINOR,
     MAJOR;
 
-    private static final Pattern PLAIN = Pattern.compile("(?<whole>[0-9]{1,15})(?:[.,](?<fraction>[0-9]{1,4}))?");
+    private static final Pattern PLAIN = Pattern.compile("(?<whole>[0-9]{1,18})(?:[.,](?<fraction>[0-9]{1,4}))?");
 
-    /** Three digits after a point or comma are a thousand, unless the currency has three decimals. */
     private static final Pattern GROUPED = Pattern.compile(
-            "(?<whole>[1-9][0-9]{0,2}([., '’])(?:[0-9]{2,3}\\2){0,3}[0-9]{3})(?:(?!\\2)[.,](?<fraction>[0-9]{1,4}))?");
+            "(?<whole>[1-9][0-9]{0,2}([., '’])(?:[0-9]{2,3}\\2){0,4}[0-9]{3})(?:(?!\\2)[.,](?<fraction>[0-9]{1,4}))?");
 
     private static final Pattern SYMBOL = Pattern.compile("^\\p{Sc} ?| ?\\p{Sc}$");
     private static final Pattern SEPARATOR = Pattern.compile("[^0-9]");
     private static final int DIGITS_IN_GROUP = 3;
+
+    /**
+     * Whether an amount shows that its file has a point before decimals, or a comma. {@code 25.990} shows neither,
+     * unless its currency has three decimals, or none of them could be its own, as in {@code 25.995}.
+     */
+    Optional<Character> decimalMarkShownBy(String written, String currency) {
+        String text = withoutSymbol(written);
+        int at = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
+        Matcher grouped = GROUPED.matcher(text);
+        boolean isPlain = PLAIN.matcher(text).matches();
+        if (at < 0 || !(isPlain || grouped.matches()) || isAmbiguous(text, currency)) {
+            return Optional.empty();
+        }
+        boolean isGroupMark =
+                grouped.matches() && grouped.group("fraction") == null && !(isPlain && hasThree(currency));
+        return Optional.of(isGroupMark == (text.charAt(at) == '.') ? ',' : '.');
+    }
+
+    private String withoutSymbol(String written) {
+        return this == MAJOR ? SYMBOL.matcher(written).replaceAll("") : written;
+    }
+
+    private static int decimalsOf(String currency) {
+        return Currencies.MINOR_DIGITS.getOrDefault(currency, 2);
+    }
+
+    private boolean hasThree(String currency) {
+        return decimalsOf(currency) >= DIGITS_IN_GROUP && this != MINOR;
+    }
+
+    /** Three digits after one mark, which are a whole number of minor units both as thousands and as decimals. */
+    private boolean isAmbiguous(String text, String currency) {
+        return PLAIN.matcher(text).matches()
+                && GROUPED.matcher(text).matches()
+                && !hasThree(currency)
+                && text.endsWith("0".repeat(DIGITS_IN_GROUP - (this == MAJOR ? decimalsOf(currency) : 0)));
+    }
+
     /**
      * @param written has no sign
+     * @param decimalMark the one that the file's other amounts show, if they agree
      * @throws IllegalArgumentException with what the amount must be
      */
-    long toMinorUnits(String written, String currency) {
-        String text = this == MAJOR ? SYMBOL.matcher(written).replaceAll("") : written;
-        int decimals = Currencies.MINOR_DIGITS.getOrDefault(currency, 2);
+    long toMinorUnits(String written, String currency, Supplier<Optional<Character>> decimalMark) {
+        String text = withoutSymbol(written);
+        int decimals = decimalsOf(currency);
         Matcher number = PLAIN.matcher(text);
         Matcher grouped = GROUPED.matcher(text);
         boolean isPlain = number.matches();
-        if (grouped.matches() && !(isPlain && decimals == DIGITS_IN_GROUP && this != MINOR)) {
+        boolean hasDecimals = isPlain && hasThree(currency);
+        if (isAmbiguous(text, currency)) {
+            Optional<Character> mark = decimalMark.get();
+            if (mark.isEmpty() && this == MAJOR) {
+                throw new IllegalArgumentException(
+                        "clear about whether its last three digits are thousands or decimals; save it without separators, or with "
+                                + decimals + " decimals");
+            }
+            hasDecimals = mark.isPresent() && text.indexOf(mark.get()) >= 0;
+        }
+        if (grouped.matches() && !hasDecimals) {
             number = grouped;
         } else if (!isPlain) {
             throw new IllegalArgumentException(

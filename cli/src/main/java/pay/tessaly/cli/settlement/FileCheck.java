@@ -145,22 +145,25 @@ public final class FileCheck {
                 .anyMatch(sides -> sides.rows > 0 && sides.inLedger.isEmpty() && sides.ledgerType.isEmpty());
     }
 
-    /** Whether some row's type isn't accounted for. A break's entries don't show the type of its row. */
+    /** Whether some row isn't accounted for. A break's entries don't show the type of its row, nor that it moved nothing. */
     public boolean needsBreaks() {
-        return byOperation.values().stream().anyMatch(Sides::isRetyped);
+        return byOperation.values().stream().anyMatch(sides -> sides.rows > 0 && sides.differ());
     }
 
     public void addBreak(JsonNode found) {
         Sides sides = byOperation.get(found.path("gateway_operation").asString());
-        if (sides == null || !sides.isRetyped() || !found.has("gateway")) {
+        if (sides == null || !sides.differ() || !found.has("gateway")) {
             return;
         }
         String direction = found.path("direction").asString("");
-        if (!direction.isEmpty() && !SettlementFile.isKnown(sides.fileType)) {
+        // The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came back
+        // has.
+        if (!direction.isEmpty()) {
             sides.inFile.replaceAll((_, written) -> direction.equals("in") ? Math.abs(written) : -Math.abs(written));
             sides.inFile.values().removeIf(_ -> direction.equals("none"));
             sides.ledgerType = sides.fileType;
-        } else if (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type")) {
+        } else if (sides.isRetyped()
+                && (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type"))) {
             sides.ledgerType = found.path("type").asString();
         }
     }

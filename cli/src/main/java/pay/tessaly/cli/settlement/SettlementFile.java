@@ -6,15 +6,20 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 
 /** Reads a settlement CSV as the gateway gives it, or as someone saved it from a spreadsheet. */
@@ -45,7 +50,14 @@ public final class SettlementFile {
     /** @param net what it adds to the money that the gateway holds for the platform. For an unknown type, the amount as written */
     public record Row(long line, String id, String type, String reference, String currency, long net) {}
 
-    private SettlementFile() {}
+    private final Path file;
+    private final Amounts amounts;
+    private @Nullable Set<Character> decimalMarks;
+
+    private SettlementFile(Path file, Amounts amounts) {
+        this.file = file;
+        this.amounts = amounts;
+    }
 
     static boolean isKnown(String type) {
         return SIGNS.containsKey(type);
@@ -59,6 +71,28 @@ public final class SettlementFile {
         if (!Files.isRegularFile(file)) {
             throw new CommandFailure(file + " is not a file");
         }
+        SettlementFile source = new SettlementFile(file, amounts);
+        source.forEachRecord((record, header) -> source.parse(record, header, each));
+    }
+
+    /** It takes a pass of its own over the file, which few files need. */
+    private Optional<Character> decimalMark() {
+        if (decimalMarks == null) {
+            Set<Character> shown = new HashSet<>();
+            try {
+                forEachRecord((record, header) -> amounts.decimalMarkShownBy(
+                                NEGATIVE.matcher(cell(record, header, "amount")).replaceFirst("$1$2$3"),
+                                cell(record, header, "currency").toUpperCase(Locale.ROOT))
+                        .ifPresent(shown::add));
+            } catch (IOException unreadable) {
+                throw new CommandFailure("can't read " + file + ": " + unreadable.getMessage(), unreadable);
+            }
+            decimalMarks = shown;
+        }
+        return decimalMarks.size() == 1 ? decimalMarks.stream().findFirst() : Optional.empty();
+    }
+
+    private void forEachRecord(BiConsumer<CsvRecord, List<String>> withHeader) throws IOException {
         for (char separator : SEPARATORS) {
             List<String> header = List.of();
             try (CsvReader<CsvRecord> reader = CsvReader.builder()
@@ -72,7 +106,7 @@ public final class SettlementFile {
                 header = findHeader(records);
                 if (!header.isEmpty()) {
                     while (records.hasNext()) {
-                        parse(records.next(), header, amounts, each);
+                        withHeader.accept(records.next(), header);
                     }
                     return;
                 }
@@ -134,20 +168,27 @@ public final class SettlementFile {
         return kept.matches() ? kept.replaceFirst("$1$2") : text;
     }
 
-    private static void parse(CsvRecord record, List<String> header, Amounts amounts, Consumer<Row> each) {
-        UnaryOperator<String> cell = column -> {
-            int index = header.indexOf(column);
-            return index < 0 || index >= record.getFieldCount() ? "" : tidy(record.getField(index));
-        };
+    private static String cell(CsvRecord record, List<String> header, String column) {
+        int index = header.indexOf(column);
+        return index < 0 || index >= record.getFieldCount() ? "" : tidy(record.getField(index));
+    }
+
+    private void parse(CsvRecord record, List<String> header, Consumer<Row> each) {
+        UnaryOperator<String> cell = column -> cell(record, header, column);
         String id = cell.apply("id");
         String type = name(cell.apply("type"));
         boolean isTotal = id.isEmpty() || name(id).contains("total");
         boolean isNote =
                 cell.apply("currency").isEmpty() && cell.apply("amount").isEmpty();
-        if ((type.isEmpty() && (isTotal || isNote)) || type.equals("type")) {
+        if ((type.isEmpty() && (isTotal || isNote))
+                || (id.isEmpty() && type.contains("total"))
+                || type.equals("type")) {
             return;
         }
         long line = record.getStartingLineNumber();
+        if (NEEDED.stream().anyMatch(column -> cell.apply(column).contains("\uFFFD"))) {
+            throw new CommandFailure("line " + line + " isn't in the encoding UTF-8; save the file as CSV UTF-8");
+        }
         if (type.isEmpty()) {
             throw wrong(line, "type", type, "that of the operation, such as capture or refund");
         }
@@ -163,17 +204,17 @@ public final class SettlementFile {
             throw new CommandFailure(
                     "line " + line + " has more cells than the header; put quotes around any that holds the separator");
         }
-        long net = net(line, cell.apply("amount"), SIGNS.getOrDefault(type, 0), currency, amounts);
+        long net = net(line, cell.apply("amount"), SIGNS.getOrDefault(type, 0), currency);
         each.accept(new Row(line, id, type.intern(), cell.apply("reference"), currency, net));
     }
 
     /** Money that goes out may be written as a negative number. */
-    private static long net(long line, String written, int sign, String currency, Amounts amounts) {
+    private long net(long line, String written, int sign, String currency) {
         Matcher negative = NEGATIVE.matcher(written);
         boolean isNegative = sign <= 0 && negative.matches();
         String text = isNegative ? negative.replaceFirst("$1$2$3") : written.substring(written.startsWith("+") ? 1 : 0);
         try {
-            return (isNegative || sign < 0 ? -1 : 1) * amounts.toMinorUnits(text, currency);
+            return (isNegative || sign < 0 ? -1 : 1) * amounts.toMinorUnits(text, currency, this::decimalMark);
         } catch (IllegalArgumentException rule) {
             throw wrong(line, "amount", written, String.valueOf(rule.getMessage()));
         }

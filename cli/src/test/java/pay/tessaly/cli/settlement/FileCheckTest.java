@@ -41,6 +41,16 @@ class FileCheckTest {
     }
 
     @Test
+    void aFeeThatCameBackAgreesWithItsResolvedBreak() {
+        row("fee", -5);
+        entry("break_surplus", 5);
+
+        check.addBreak(json("{'gateway_operation': 'op', 'type': 'unknown', 'gateway': {}, 'direction': 'in'}"));
+
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
     void anOperationThatFailedLateStillHasItsRow() {
         row("capture", 5);
         entry("sale", 5);

@@ -78,6 +78,40 @@ class SettlementFileTest {
                 .containsExactly("op_a " + minor + ' ' + currency);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            USD | 25.990  | KWD | 12.345   | 2599
+            JPY | 500.000 | USD | 0.500    | 500
+            JPY | 25,000  | USD | 25.99    | 25000
+            USD | 1.200   | EUR | 7,50     | 120000
+            USD | 1,200   | USD | 1,234    | 120000
+            """)
+    void threeDigitsAreThousandsOrDecimalsAsTheFilesOtherAmountsShow(
+            String currency, String written, String otherCurrency, String other, long minor) throws IOException {
+        String text = HEADER
+                + "op_a,capture,%s,\"%s\"\nop_b,refund,%s,\"-%s\"".formatted(currency, written, otherCurrency, other);
+
+        assertThat(read(text, UTF_8, Amounts.MAJOR)).startsWith("op_a " + minor + ' ' + currency);
+    }
+
+    @Test
+    void andAreRefusedIfNoneDoes() {
+        assertThatThrownBy(() -> read(HEADER + "op_a,capture,USD,25.990", UTF_8, Amounts.MAJOR))
+                .hasMessageContaining("thousands or decimals");
+    }
+
+    @Test
+    void aTotalsLabelMayStandInTheTypesColumn() throws IOException {
+        assertThat(read("type,id,currency,amount\ncapture,op_a,USD,7\nTotal,,USD,7\n", UTF_8))
+                .containsExactly("op_a 7 USD");
+    }
+
+    @Test
+    void anotherEncodingIsNamed() {
+        assertThatThrownBy(() -> read(HEADER + "op_a,capture,USD,2\u00a0599", Charset.forName("windows-1252")))
+                .hasMessageContaining("UTF-8");
+    }
+
     @Test
     void readsUnicodeText() throws IOException {
         assertThat(read(HEADER + "op_a,refund,USD,7\n", Charset.forName("x-UTF-16LE-BOM")))

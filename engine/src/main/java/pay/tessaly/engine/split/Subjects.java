@@ -38,6 +38,7 @@ public final class Subjects {
             case Query.Trace trace -> trace.key();
             case Query.Settle settle -> settle.asked().ref().owner();
             case Query.AwaitLeg leg -> leg.checkout();
+            case Query.Inspect(InspectionQuery.FailedLate asked) -> asked.id();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
             case Query.Cut _,
                     Query.Brief _,

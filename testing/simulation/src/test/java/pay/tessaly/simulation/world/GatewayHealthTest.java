@@ -19,7 +19,7 @@ class GatewayHealthTest {
         world.client().await("PUT", "/v1/checkouts/c", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok_slow_capture", "legs": [{"seller": "s", "amount": 900}]}""");
         time.passMs(2000);
-        world.gateway().intercept(_ -> new Response(503, Headers.NONE, new byte[0]));
+        world.gateway().intercept(_ -> new Response(502, Headers.NONE, new byte[0]));
         time.passMs(8000);
         world.gateway().intercept(_ -> null);
         time.passMs(12_000);
