@@ -47,10 +47,10 @@ public final class ClusterCommand extends RemoteCommand {
         requireMajorities(report(), node);
         remote().call(cancel ? "DELETE" : "PUT", pathOf(node) + "/drain");
         if (cancel) {
-            output.say(report().json(), node + " will be given its share again.");
+            output.say(reportAfterChange().json(), node + " will be given its share again.");
         } else {
             awaitEmpty(node);
-            output.say(report().json(), node + " is drained. It can be stopped or removed.");
+            output.say(reportAfterChange().json(), node + " is drained. It can be stopped or removed.");
         }
         return 0;
     }
@@ -72,7 +72,7 @@ public final class ClusterCommand extends RemoteCommand {
         remote().call("DELETE", pathOf(node));
         awaitEmpty(node);
         output.say(
-                report().json(),
+                reportAfterChange().json(),
                 node + " is removed. It leaves the list once it has stopped, and its data can be deleted.");
         return 0;
     }
@@ -195,7 +195,7 @@ public final class ClusterCommand extends RemoteCommand {
         boolean wasStopped = false;
         long shownNanos = System.nanoTime();
         while (true) {
-            ClusterReport report = report();
+            ClusterReport report = reportAfterChange();
             List<JsonNode> left = report.shardsAt(node).toList();
             if (left.isEmpty()) {
                 return;
@@ -237,7 +237,16 @@ public final class ClusterCommand extends RemoteCommand {
         return Paths.path("/v1/cluster/nodes/{}", node);
     }
 
+    private ClusterReport reportAfterChange() throws InterruptedException {
+        try {
+            return report();
+        } catch (CommandFailure unreadable) {
+            throw CommandFailure.unsettled("the change is saved, and goes on, but can't be followed: "
+                    + unreadable.getMessage() + ". Run the same command again");
+        }
+    }
+
     private ClusterReport report() throws InterruptedException {
-        return new ClusterReport(remote().get("/v1/cluster"));
+        return ClusterReport.fetch(remote());
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.Survival;
+import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.Table;
 import pay.tessaly.cluster.placement.Shard;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +17,24 @@ import tools.jackson.databind.JsonNode;
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
 public record ClusterReport(JsonNode json) {
     private static final int MAX_LINES_SHOWN = 8;
+
+    /**
+     * A node that is cut off takes the others for dead. So the view of a minority is believed only once more nodes than it
+     * has were asked, which the connection does in turn.
+     */
+    static ClusterReport fetch(Remote remote) throws InterruptedException {
+        for (int asked = 1; ; asked++) {
+            ClusterReport report = new ClusterReport(remote.get("/v1/cluster"));
+            long alive = report.nodes()
+                    .filter(node -> node.path("alive").asBoolean())
+                    .count();
+            if (report.json.path("from_directory").asBoolean(true)
+                    || 2 * alive > report.nodes().count()
+                    || asked > alive) {
+                return report;
+            }
+        }
+    }
 
     public Stream<JsonNode> nodes() {
         return json.path("nodes").valueStream();

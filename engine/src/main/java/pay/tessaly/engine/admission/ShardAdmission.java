@@ -98,7 +98,7 @@ public final class ShardAdmission {
     /** On a large cluster, no one node has enough waiting here to notice a queue. */
     private @Nullable String whyFull(boolean newSaga) {
         if (newSaga && leader.isDiskNearlyFull()) {
-            return "the node's disk is nearly full";
+            return "a node's disk is nearly full";
         }
         return leader.backlogMs() > PendingWrites.STALL_MS ? Answer.AT_CAPACITY : caps.reached(newSaga);
     }

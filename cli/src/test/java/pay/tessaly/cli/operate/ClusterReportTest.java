@@ -1,0 +1,63 @@
+package pay.tessaly.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cli.remote.Remote;
+import pay.tessaly.client.Connection;
+import pay.tessaly.client.Retries;
+
+class ClusterReportTest {
+    private static final String STATUS = """
+            {"from_directory": %s, "nodes": [{"alive": true}, {"alive": %<s}, {"alive": %<s}]}""";
+
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void aNodeThatIsCutOffIsPassedOver() throws Exception {
+        Remote remote = remote(node(false), node(true));
+        for (int call = 0; call < 4; call++) {
+            assertThat(ClusterReport.fetch(remote).nodes())
+                    .allMatch(node -> node.path("alive").asBoolean());
+        }
+    }
+
+    @Test
+    void theLastNodeIsBelieved() throws Exception {
+        assertThat(ClusterReport.fetch(remote(node(false))).nodes())
+                .filteredOn(node -> node.path("alive").asBoolean())
+                .hasSize(1);
+    }
+
+    private static Remote remote(URI... nodes) {
+        return new Remote(new Connection(List.of(nodes), "key", Retries.DEFAULT));
+    }
+
+    private URI node(boolean isConnected) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            byte[] body = STATUS.formatted(isConnected).getBytes(UTF_8);
+            exchange.getResponseHeaders().add("content-type", "application/json");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        servers.add(server);
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+}
