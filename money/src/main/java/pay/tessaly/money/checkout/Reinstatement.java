@@ -26,6 +26,9 @@ import pay.tessaly.money.saga.Step;
  * @param traces at most one for each step, apart from reversals
  */
 record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
+    /** More than the lost cluster is likely to have spoiled. */
+    private static final int VOID_KEYS_SKIPPED = 8;
+
     /** Takes the authorization and the captures. One with reversals is kept from ending, as by an entry, until {@link #end}. */
     void begin() {
         checkout.unposted += hasReversals() ? 1 : 0;
@@ -210,13 +213,21 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         reversal.withhold(withheldNext);
     }
 
-    /** Follows the late facts. A reversal that was never sent leaves out what they have given the shopper back. */
+    /**
+     * Follows the late facts. A reversal that was never made leaves out what they have given the shopper back. If no void was
+     * made, the reason may differ from the lost cluster's, and the gateway would reject it under a key that has stored an
+     * error. So those keys are skipped, which for a reversal is only the first, since later ones wait for the void.
+     */
     void end() {
+        boolean isUnvoided = find(Kind.VOID, NO_LEG) == null;
+        for (int keys = isUnvoided ? VOID_KEYS_SKIPPED : 0; keys > 0; keys--) {
+            settleUnmade(Kind.VOID, NO_LEG, Outcome.Result.KEY_DEAD);
+        }
         legs().forEach(leg -> {
             Step reversal = steps().reversal(leg);
             boolean isPending = traces.stream()
                     .anyMatch(each -> isOf(each, Kind.REVERSAL, leg) && each.status() == Trace.Status.PENDING);
-            if (!isPending && reversal.isOutdated()) {
+            if (!isPending && (reversal.isOutdated() || (isUnvoided && !hasReversals()))) {
                 settleUnmade(Kind.REVERSAL, leg, Outcome.Result.KEY_DEAD);
             }
         });

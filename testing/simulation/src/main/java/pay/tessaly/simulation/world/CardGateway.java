@@ -108,6 +108,12 @@ public final class CardGateway implements Surroundings {
         return answers.getFirst();
     }
 
+    /** Sends a node's request again under another key, as a broken adapter might. */
+    public void repeat(Request request, String key) {
+        Headers headers = Headers.of("authorization", "Bearer " + KEY, "idempotency-key", key);
+        handler.handle(new Request(request.method(), request.target(), headers, request.body()), _ -> {});
+    }
+
     /** The whole settlement feed, planted breaks included. It lets time pass, so it is not for use inside an event. */
     public String settlements() {
         List<Response> answers = new ArrayList<>();

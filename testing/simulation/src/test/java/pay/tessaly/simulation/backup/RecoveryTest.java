@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Request;
 import pay.tessaly.simulation.fault.Restarts;
 import pay.tessaly.simulation.world.Reply;
 import tools.jackson.databind.JsonNode;
@@ -63,11 +65,14 @@ class RecoveryTest {
         List<String> checkouts = List.of("c", "d");
         checkouts.forEach(id -> shop.sell(id, "a", "b"));
         shop.backUp();
-        for (String id : checkouts) {
-            shop.world.time().passMs(3000);
-            shop.world.gateway().control("POST", "/sim/breaks", "{\"kinds\": [\"extra\"]}");
-            shop.refund(id, "a", 400);
-        }
+        List<Request> refunds = new ArrayList<>();
+        shop.world.gateway().onCall((_, request) -> {
+            if (request.target().equals("/v1/refunds")) {
+                refunds.add(request);
+            }
+        });
+        checkouts.forEach(id -> shop.refund(id, "a", 400));
+        refunds.forEach(request -> shop.world.gateway().repeat(request, "twin-" + refunds.indexOf(request)));
         shop.restoreAndPromote();
         shop.steps.await("can_resume");
         shop.steps.book();
@@ -134,6 +139,34 @@ class RecoveryTest {
 
         assertThat(shop.refund("c", "a", 600).text("status")).isEqualTo("succeeded");
         assertThat(shop.payOut("b", "p", 0).text("status")).isEqualTo("pending");
+    }
+
+    @Test
+    void keysThatWereSpoiledUnderAnotherReasonHoldNoUndoingUp() {
+        shop.backUp();
+        shop.world
+                .gateway()
+                .intercept(request -> new String(request.body(), UTF_8).contains(":c:c:b:") ? Shop.DOWN : null);
+        shop.order("c", "", "a", "b");
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.post("c/cancel");
+        shop.restoreAndPromote();
+        shop.order("c", "", "a", "b");
+        shop.steps.resume("{}");
+
+        assertThat(shop.call("GET", "/v1/checkouts/c?wait=9", "").text("status"))
+                .isEqualTo("compensated");
+        assertThat(shop.made(OperationType.REFUND)).hasSize(1);
+    }
+
+    @Test
+    void withoutBoundsAnEmptySearchIsNotCalledProof() {
+        shop.backUp();
+        shop.world.machines().forEach(machine -> machine.declare(new GatewayProfile(30_000, 2000, true, false)));
+        shop.restoreAndPromote();
+        shop.steps.await("can_fail");
+
+        assertThat(shop.order("c", "", "a").text("code")).isEqualTo("not_shown");
     }
 
     @Test
