@@ -13,4 +13,4 @@ With an adapter that writes no such row, a lost callback still goes unseen. The 
 
 **Cost.** The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
 
-**Test.** The simulation's `reconcile` suite, whose gateway doesn't repeat a failure's callback until it is taken. `CheckGatewayIT` has the check.
+**Test.** The simulation's `reconcile` suite, whose gateway doesn't repeat a failure's callback until it is taken. `TakenBackSaleTest` loses the callback for certain, and its `andWithoutOne`, for an adapter without such rows, is expected to fail. `CheckGatewayIT` has the check.

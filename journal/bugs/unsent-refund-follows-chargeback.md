@@ -13,4 +13,4 @@ A refund that the gateway has already taken can't be stopped, since the protocol
 
 **Cost.** A refund is withdrawn whole, even if a part of it would still fit. The shop can ask for that part under a new id.
 
-**Test.** `LateFactsTest.aRefundThatHasNotLeftFailsWhenAChargebackTakesItsMoney`.
+**Test.** `TakenBackSaleTest`, for a whole cluster, and `LateFactsTest.aRefundThatHasNotLeftFailsWhenAChargebackTakesItsMoney`. `TakenBackSaleTest.norDoesOneThatIsPendingThere` shows what is left, and is expected to fail.

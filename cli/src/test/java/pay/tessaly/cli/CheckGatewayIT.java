@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -67,6 +71,53 @@ class CheckGatewayIT {
     }
 
     @Test
+    void catchesAFailureThatHasNoRow() throws Exception {
+        Path profile = Files.writeString(folder.resolve("profile.json"), json(PROFILE));
+        try (GatewayServer gateway = gateway("{'no_failure_rows': true}", "{}", List.of())) {
+            failACapture(gateway);
+            String[] arguments = arguments(gateway, profile, "--watch=1").toArray(String[]::new);
+
+            Finding finding = CommandLine.populateCommand(new CheckGatewayCommand(), arguments)
+                    .run(ENVIRONMENT::get)
+                    .get("failures");
+
+            assertThat(String.valueOf(finding)).contains("FAILED", "the feed has no row for that");
+        }
+    }
+
+    /** It outlasts any weather, each time under new keys. */
+    private static void failACapture(GatewayServer gateway) throws IOException, InterruptedException {
+        AdminClient control = new AdminClient(urlOf(gateway), "key");
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            while (control.require("POST", "/sim/failures", "{\"count\": 1}")
+                    .path("operations")
+                    .isEmpty()) {
+                String hold = make(http, gateway, "authorizations", "'currency': 'USD', 'payment_method': 'tok'");
+                make(http, gateway, "captures", "'authorization': '" + hold + "'");
+            }
+        }
+    }
+
+    private static String make(HttpClient http, GatewayServer gateway, String call, String fields)
+            throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(urlOf(gateway).resolve("/v1/" + call))
+                .headers(
+                        "Authorization",
+                        "Bearer key",
+                        "Idempotency-Key",
+                        UUID.randomUUID().toString())
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        json("{'reference': 'failing', 'amount': 5, " + fields + '}')))
+                .build();
+        HttpResponse<String> answer = http.send(request, HttpResponse.BodyHandlers.ofString());
+        return new AdminClient.Answer(answer.statusCode(), answer.body())
+                .json()
+                .path("id")
+                .asString("");
+    }
+
+    @Test
     void aWeakerProfileFitsAWeakerGateway() throws Exception {
         Path profile = Files.writeString(folder.resolve("profile.json"), json(PROFILE.replace("true", "false")));
         assertThat(check(profile, "{'search_lag_ms': 600000, 'capture_lag_ms': 600000}", "{}", "--watch=1")
@@ -82,6 +133,7 @@ class CheckGatewayIT {
                 "{'proxy_500': 0.1}",
                 "{'late_ms': [0, 500], 'error_500_before': 0.05, 'error_500_after': 0.05, 'async': 0.2, 'echo_callback': 0.2}",
                 List.of(URI.create("http://127.0.0.1:" + callbackPort)))) {
+            failACapture(gateway);
             List<String> arguments = arguments(gateway, profile, "--watch=1", "--samples=150");
             arguments.addAll(List.of("--strict", "--callback-port=" + callbackPort));
             arguments.addFirst("check-gateway");

@@ -118,8 +118,11 @@ record Adapter(HttpGateway.Endpoint endpoint, String key, GatewayProfile profile
     }
 
     private JsonNode read(JsonNode operation) {
-        String id = URLEncoder.encode(operation.path("id").asString(), UTF_8).replace("+", "%20");
-        return body(get("/v1/operations/" + id), "a read by id");
+        return body(get(pathOf(operation.path("id").asString())), "a read by id");
+    }
+
+    static String pathOf(String operation) {
+        return "/v1/operations/" + URLEncoder.encode(operation, UTF_8).replace("+", "%20");
     }
 
     static JsonNode operationIn(Response answer, Order order) {

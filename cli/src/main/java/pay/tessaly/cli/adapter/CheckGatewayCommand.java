@@ -160,6 +160,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("declines", protocol::declines);
         checks.put("challenge", protocol::challenge);
         checks.put("settlements", protocol::settlements);
+        checks.put("failures", new FailureCheck(protocol)::run);
         checks.put("key_ttl", profile::keyTtl);
         checks.put("search_lag_ms", profile::searchLag);
         checks.put("lists_captures", profile::listsCaptures);

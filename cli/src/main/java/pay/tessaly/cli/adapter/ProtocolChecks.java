@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.MalformedException;
@@ -137,19 +138,28 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         List<Settlements.Row> found = new ArrayList<>();
         long[] seq = {0};
         Adapter.eventually("a settlement row for each of " + due.keySet(), () -> {
-            List<Settlements.Row> page;
-            do {
-                page = page(seq[0], FEED_PAGE);
-                seq[0] += page.size();
-                page.stream()
-                        .filter(row -> due.containsKey(row.movement().id()))
-                        .forEach(found::add);
-            } while (page.size() == FEED_PAGE);
+            seq[0] = readFeed(seq[0], row -> {
+                if (due.containsKey(row.movement().id())) {
+                    found.add(row);
+                }
+            });
             return Optional.of(found).filter(rows -> rows.size() >= due.size());
         });
         found.forEach(row ->
                 checkRow(row, Optional.ofNullable(due.remove(row.movement().id()))));
         return Finding.passed("%d rows count from 1, and show what was just moved".formatted(seq[0]));
+    }
+
+    /** Shows the rows from one on, to the feed's end. Returns the number of the last. */
+    long readFeed(long afterSeq, Consumer<Settlements.Row> each) {
+        long seq = afterSeq;
+        List<Settlements.Row> page;
+        do {
+            page = page(seq, FEED_PAGE);
+            seq += page.size();
+            page.forEach(each);
+        } while (page.size() == FEED_PAGE);
+        return seq;
     }
 
     private void checkRow(Settlements.Row row, Optional<JsonNode> operation) {
