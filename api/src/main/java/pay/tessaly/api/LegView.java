@@ -54,7 +54,8 @@ public final class LegView {
         Step capture = checkout.steps().capture(leg);
         if (capture.hasSucceeded()) {
             Step reversal = checkout.steps().reversal(leg);
-            return reversal.hasSucceeded() || reversal.isWaived() ? "reversed" : "captured";
+            // A status never goes back. The checkout isn't final until a reversal that is due again has succeeded.
+            return reversal.hasSucceeded() || reversal.isWaived() || reversal.wasDoneBefore() ? "reversed" : "captured";
         }
         if (capture.isDeclined()) {
             return "declined";

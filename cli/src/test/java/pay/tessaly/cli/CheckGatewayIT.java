@@ -90,9 +90,12 @@ class CheckGatewayIT {
         AdminClient control = new AdminClient(urlOf(gateway), "key");
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            while (control.require("POST", "/sim/failures", "{\"count\": 1}")
-                    .path("operations")
-                    .isEmpty()) {
+            for (int tries = 0;
+                    control.require("POST", "/sim/failures", "{\"count\": 1}")
+                            .path("operations")
+                            .isEmpty();
+                    tries++) {
+                assertThat(tries).as("tries at a capture").isLessThan(100);
                 String hold = make(http, gateway, "authorizations", "'currency': 'USD', 'payment_method': 'tok'");
                 make(http, gateway, "captures", "'authorization': '" + hold + "'");
             }
@@ -108,7 +111,8 @@ class CheckGatewayIT {
                         "Idempotency-Key",
                         UUID.randomUUID().toString())
                 .POST(HttpRequest.BodyPublishers.ofString(
-                        json("{'reference': 'failing', 'amount': 5, " + fields + '}')))
+                        json("{'reference': 'f', 'amount': 5, 'metadata': {'checkout': 'c', 'seller': 's'}, " + fields
+                                + '}')))
                 .build();
         HttpResponse<String> answer = http.send(request, HttpResponse.BodyHandlers.ofString());
         return new AdminClient.Answer(answer.statusCode(), answer.body())

@@ -11,6 +11,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.References;
@@ -163,7 +164,8 @@ final class LostPayments {
     /** It became a break because its parent was unknown, which may have been booked since. */
     private void bookLateFact(Break found, Movement row, OperationRef parent, Runnable done) {
         Shard shard = shardOf(parent);
-        var query = new Query.OfRecovery(new RecoveryQuery.FindLateFact(row.id()));
+        String owner = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4) ? parent.owner() : "";
+        var query = new Query.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), owner));
         exchange.write(
                 shard,
                 ReconcileExtension.addressed(new ReconcileCommand.TakeBack(row, parent)),

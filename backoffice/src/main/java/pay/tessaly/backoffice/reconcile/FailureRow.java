@@ -24,7 +24,7 @@ enum FailureRow {
         if (!books.declines().contains(ref.owner(), failure.id(), failure.currency(), failure.amount())) {
             return NEWS;
         }
-        if (archive.find(LateFact.key(failure.id())) != null) {
+        if (LateFact.find(archive, failure.id(), ref.owner(), books.level()) != null) {
             return DONE;
         }
         if (books.fit(failure, ref) == Books.Fit.NOW) {

@@ -31,9 +31,8 @@ final class FailureTotals {
         for (LateFact fact : facts) {
             Booked booked = fact.booked();
             if (booked.movement().type().isFailure()) {
-                String owner = booked.checkout().isEmpty() ? booked.seller() : booked.checkout();
                 byGateway
-                        .get(Gateway.placeOf(owner, byGateway.size()))
+                        .get(Gateway.placeOf(booked.owner(), byGateway.size()))
                         .add(booked.movement().currency(), booked.movement().net());
             }
         }

@@ -71,7 +71,8 @@ final class Matching {
     private final References references;
     private final Consumer<ReconcileCommand> lateFacts;
     private final List<FeedCursor> cursors;
-    private final WaitingRows rows = new WaitingRows();
+    private final MatchKeys keys;
+    private final WaitingRows rows;
     private final Long2LongOpenHashMap recordAtByFingerprint = new Long2LongOpenHashMap();
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private long scanned;
@@ -98,6 +99,8 @@ final class Matching {
         this.books = state.books();
         this.references = references;
         this.lateFacts = lateFacts;
+        keys = new MatchKeys(references, gateways, books);
+        rows = new WaitingRows(keys);
         cursors = IntStream.range(0, gateways).mapToObj(FeedCursor::new).toList();
         Decoder progress = state.progress();
         if (progress.remaining() > 0) {
@@ -188,7 +191,7 @@ final class Matching {
         int[] left = {RECORDS_PER_TURN};
         long end = archive.end();
         boolean valid = archive.scan(scanned, item -> {
-            Booked.forEachIn(item, booked -> onRecord(booked, item.position()));
+            Booked.forEachIn(item, booked -> onRecord(booked, item));
             scanned = item.next();
             return --left[0] > 0;
         });
@@ -203,16 +206,16 @@ final class Matching {
         return scanned < archive.end() && recordAtByFingerprint.size() < MAX_WAITING_RECORDS;
     }
 
-    private void onRecord(Booked booked, long position) {
+    private void onRecord(Booked booked, Archive.Item record) {
         if (!isOwn(booked)) {
             return;
         }
         Movement movement = booked.movement();
-        long fingerprint = movement.fingerprint();
+        long fingerprint = keys.of(booked, record.key());
         if (rows.match(fingerprint)) {
             count(movement);
         } else {
-            recordAtByFingerprint.put(fingerprint, position);
+            recordAtByFingerprint.put(fingerprint, record.position());
             changed = true;
         }
     }
@@ -247,7 +250,7 @@ final class Matching {
             long fingerprint = waiting.getLongKey();
             if (waiting.getLongValue() < provenBefore && found.size() < MAX_FINDINGS) {
                 Booked own = Booked.allOf(archive.read(waiting.getLongValue())).stream()
-                        .filter(booked -> booked.movement().fingerprint() == fingerprint)
+                        .filter(booked -> MatchKeys.isOf(booked.movement(), fingerprint))
                         .findFirst()
                         .orElseThrow();
                 found.add(new Difference(
@@ -304,16 +307,23 @@ final class Matching {
     /** Unlike a saga's own row, a late fact doesn't wait for its saga to end. */
     private boolean judgeLateFact(WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
         Movement fact = straggler.row.movement();
-        Archive.Item record = fact.type().isUnknown() ? null : archive.find(LateFact.key(fact.id()));
+        int gateway = keys.gatewayOf(straggler.row);
+        Archive.Item record = fact.type().isStandalone()
+                ? LateFact.find(archive, fact, gateway, books.level())
+                : fact.type().isUnknown() ? null : findLateFact(fact, ref);
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
         }
         Books.Fit fit =
                 fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
-            book(ref == null ? new ReconcileCommand.BookRow(fact) : new ReconcileCommand.TakeBack(fact, ref));
+            book(ref == null ? new ReconcileCommand.BookRow(fact, gateway) : new ReconcileCommand.TakeBack(fact, ref));
         }
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
+    }
+
+    private Archive.@Nullable Item findLateFact(Movement about, @Nullable OperationRef ref) {
+        return LateFact.find(archive, about.id(), ref == null ? "" : ref.owner(), books.level());
     }
 
     private boolean judgeFailure(Settlements.Row row, OperationRef ref) {
@@ -362,14 +372,14 @@ final class Matching {
         };
         Difference.Cause cause =
                 movement.type().isUnknown() ? Difference.Cause.UNKNOWN_ROW : Difference.Cause.MISSING_IN_LEDGER;
-        if (!movement.type().isLateFact() && archive.find(LateFact.key(movement.id())) != null) {
+        if (!movement.type().isLateFact() && findLateFact(movement, ref) != null) {
             // Its failure is booked, so the shard knows the operation even if its saga no longer has it.
             cause = Difference.Cause.DUPLICATE;
         }
         Movement other = null;
         for (Booked booked : own) {
             Movement candidate = booked.movement();
-            if (candidate.id().equals(movement.id()) && recordAtByFingerprint.remove(candidate.fingerprint()) != 0) {
+            if (candidate.id().equals(movement.id()) && takeRecord(candidate, keys.gatewayOf(row))) {
                 cause = Difference.Cause.between(movement, candidate);
                 other = candidate;
                 break;
@@ -380,6 +390,12 @@ final class Matching {
         }
         found.add(new Difference(cause, movement, other, row.reference(), checkout, seller));
         return true;
+    }
+
+    /** One that has waited since before V0_4 is under its bare fingerprint. */
+    private boolean takeRecord(Movement own, int gateway) {
+        return recordAtByFingerprint.remove(own.fingerprint() + gateway) != 0
+                || recordAtByFingerprint.remove(own.fingerprint()) != 0;
     }
 
     /** Every row and record from before this time is matched, found to be a break, or in flight. */

@@ -29,6 +29,7 @@ final class WaitingRows {
     /** A row that is looked into. Its place is its gateway and seq, or negative once it is saved whole. */
     static final class Straggler {
         final Settlements.Row row;
+        final long key;
         final long sinceMs;
         long place;
         boolean gone;
@@ -36,15 +37,16 @@ final class WaitingRows {
         /** Its saga's record is at this position, so there is nothing to learn until the scan has passed it. */
         long recordAt = -1;
 
-        Straggler(Settlements.Row row, long place, long sinceMs) {
+        Straggler(Settlements.Row row, long key, long place, long sinceMs) {
             this.row = row;
+            this.key = key;
             this.place = place;
             this.sinceMs = sinceMs;
         }
     }
 
     /** @param afterMs the feed had none of these rows then */
-    private record Batch(int gateway, byte[] rows, long afterMs, long arrivedMs, long archiveEnd) {}
+    private record Batch(int gateway, boolean isApart, byte[] rows, long afterMs, long arrivedMs, long archiveEnd) {}
 
     private final Long2LongOpenHashMap placeByFingerprint = new Long2LongOpenHashMap();
     private final Long2ObjectOpenHashMap<Straggler> stragglers = new Long2ObjectOpenHashMap<>();
@@ -54,7 +56,16 @@ final class WaitingRows {
     /** Places that waited under the last leader, and have yet to be read again. */
     private final LongOpenHashSet inherited = new LongOpenHashSet();
 
+    private final MatchKeys keys;
     private long lastParked;
+
+    WaitingRows(MatchKeys keys) {
+        this.keys = keys;
+    }
+
+    private long keyOf(long fingerprint, Decoder row, int gateway, boolean isApart) {
+        return isApart ? keys.of(MatchKeys.placed(Settlements.Row.read(row.fork()), gateway)) : fingerprint;
+    }
 
     static void pack(Settlements.Row row, Encoder out, Encoder scratch) {
         row.write(scratch.clear());
@@ -99,7 +110,7 @@ final class WaitingRows {
     /**
      * Takes in packed rows.
      *
-     * @param matches tells whether the shard has an unmatched record with this fingerprint, and if so uses it up
+     * @param matches tells whether the shard has an unmatched record with this {@link MatchKeys key}, and if so uses it up
      */
     void add(
             FeedCursor cursor,
@@ -108,6 +119,7 @@ final class WaitingRows {
             Consumer<Decoder> matched,
             long nowMs,
             long archiveEnd) {
+        boolean isApart = keys.tellGatewaysApart();
         for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
             long seq = in.number();
             long fingerprint = in.number();
@@ -117,14 +129,15 @@ final class WaitingRows {
             if (seq <= cursor.takenSeq && !inherited.remove(place)) {
                 continue;
             }
-            if (matches.test(fingerprint)) {
+            long key = keyOf(fingerprint, row, cursor.gateway, isApart);
+            if (matches.test(key)) {
                 matched.accept(row);
-            } else if (placeByFingerprint.putIfAbsent(fingerprint, place) != NONE || lateFact) {
-                straggle(Settlements.Row.read(row), place, nowMs);
+            } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || lateFact) {
+                straggle(MatchKeys.placed(Settlements.Row.read(row), cursor.gateway), key, place, nowMs);
             }
         }
         if (rows.length > 0) {
-            batches.add(new Batch(cursor.gateway, rows, cursor.completeMs, nowMs, archiveEnd));
+            batches.add(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, archiveEnd));
         }
     }
 
@@ -155,18 +168,19 @@ final class WaitingRows {
             Batch batch = batches.remove();
             for (Decoder in = new Decoder(batch.rows); in.remaining() > 0; ) {
                 long place = place(batch.gateway, in.number());
-                boolean waits = placeByFingerprint.get(in.number()) == place;
+                long fingerprint = in.number();
                 in.flag();
                 Decoder row = in.nested();
-                if (waits && !stragglers.containsKey(place)) {
-                    straggle(Settlements.Row.read(row), place, batch.arrivedMs);
+                long key = keyOf(fingerprint, row, batch.gateway, batch.isApart);
+                if (placeByFingerprint.get(key) == place && !stragglers.containsKey(place)) {
+                    straggle(Settlements.Row.read(row), key, place, batch.arrivedMs);
                 }
             }
         }
     }
 
-    private void straggle(Settlements.Row row, long place, long sinceMs) {
-        Straggler straggler = new Straggler(row, place, sinceMs);
+    private void straggle(Settlements.Row row, long key, long place, long sinceMs) {
+        Straggler straggler = new Straggler(row, key, place, sinceMs);
         stragglers.put(place, straggler);
         toJudge.add(straggler);
     }
@@ -192,7 +206,7 @@ final class WaitingRows {
         }
         if (judge.test(next)) {
             stragglers.remove(next.place);
-            placeByFingerprint.remove(next.row.movement().fingerprint(), next.place);
+            placeByFingerprint.remove(next.key, next.place);
         } else {
             toJudge.add(next);
         }
@@ -213,7 +227,7 @@ final class WaitingRows {
         for (Straggler straggler : toJudge) {
             if (!straggler.gone && straggler.place > 0 && straggler.sinceMs <= sinceByMs) {
                 stragglers.remove(straggler.place);
-                placeByFingerprint.replace(straggler.row.movement().fingerprint(), straggler.place, --lastParked);
+                placeByFingerprint.replace(straggler.key, straggler.place, --lastParked);
                 straggler.place = lastParked;
                 stragglers.put(lastParked, straggler);
             }
@@ -256,8 +270,8 @@ final class WaitingRows {
             inherited.add(place);
         }
         for (Settlements.Row row : in.list(Settlements.Row::read)) {
-            placeByFingerprint.putIfAbsent(row.movement().fingerprint(), --lastParked);
-            straggle(row, lastParked, nowMs);
+            placeByFingerprint.putIfAbsent(keys.of(row), --lastParked);
+            straggle(row, keys.of(row), lastParked, nowMs);
         }
     }
 }

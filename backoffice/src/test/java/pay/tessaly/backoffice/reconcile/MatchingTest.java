@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.journal.Account;
@@ -29,6 +33,7 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Stored;
 
 /** A ledger shard's payouts against two gateways' feeds, on a clock that the test moves. */
 class MatchingTest {
@@ -120,6 +125,46 @@ class MatchingTest {
         assertThat(state.matched()).isEqualTo(2500);
         assertThat(state.breaks().openCount()).isEqualTo(45_000);
         assertThat(balance(Account.CLEARING)).isEqualTo(25_000 * 5 - Split.MAX_AMOUNT);
+    }
+
+    /** The second payout's record comes late, so its row would be left over if the first's could take its place. */
+    @Test
+    void twoGatewaysMayUseTheSameIdsForOperationsOfTheSameAmount() {
+        ledger.upgrade(FeatureLevel.LATEST);
+        state.upgrade(FeatureLevel.LATEST);
+        List<OperationRef> payouts = new ArrayList<>();
+        for (int number = 0; payouts.size() < 2; number++) {
+            if (Gateway.placeOf("s" + number, 2) == payouts.size()) {
+                payouts.add(new OperationRef(OperationRef.Kind.PAYOUT, "s" + number, "p", 1));
+            }
+        }
+        for (int gateway = 0; gateway < 2; gateway++) {
+            OperationRef ref = payouts.get(gateway);
+            ledger.journal().post(new Entry(EntryKind.SALE, ref.owner(), "USD", Split.whole(5), "c", "", "op"), nowMs);
+            ledger.apply(
+                    new Decoder(new LedgerCommand.PayOut(ref.owner(), "p", "USD", 5).toBytes()), nowMs, Effects.NONE);
+            String reference = REFERENCES.reference(ref);
+            feeds.get(gateway)
+                    .addAll(List.of(
+                            new Settlements.Row(1, new Movement("po_1", Movement.Type.PAYOUT, "USD", 5, ""), reference),
+                            new Settlements.Row(
+                                    2, new Movement("re_1", Movement.Type.PAYOUT_RETURN, "USD", 5, "po_1"), reference),
+                            new Settlements.Row(3, new Movement("fe_1", Movement.Type.FEE, "USD", 7, ""), "")));
+        }
+        for (OperationRef ref : payouts.reversed()) {
+            pass(20);
+            Outcome paid = new Outcome(ref, Outcome.Result.SUCCEEDED, "po_1");
+            ledger.apply(new Decoder(Command.settle(paid).toBytes()), nowMs, Effects.NONE);
+        }
+        pass(30);
+
+        assertThat(breaks()).isEmpty();
+        assertThat(state.matched()).isEqualTo(6);
+        assertThat(List.of(balance(Account.GATEWAY_FEES), balance(Account.PAYABLE)))
+                .containsExactly(-14L, Split.MAX_AMOUNT + 10);
+        Set<String> eventKeys = new HashSet<>();
+        archive.scan(0, item -> item.kind() != Stored.LATE_FACT || eventKeys.add(item.key()));
+        assertThat(eventKeys).hasSize(4);
     }
 
     private void start(String id) {

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.HashRange;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Headers;
@@ -69,7 +68,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public int placeOf(OperationRef ref) {
-        return endpoints.size() == 1 ? 0 : HashRange.of("gateway:" + ref.owner(), endpoints.size());
+        return Gateway.placeOf(ref.owner(), endpoints.size());
     }
 
     @Override

@@ -64,10 +64,10 @@ public final class Inspector {
                         finished.stream().filter(orchestrator.ownership()::owns).toList();
                 yield list(own.size(), own.stream().map(this::current).map(this::inspect), limit);
             }
-            case InspectionQuery.FailedLate(String _, List<String> operations) ->
+            case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()
-                                .filter(each -> archive.find(LateFact.key(each)) != null)
+                                .filter(each -> LateFact.find(archive, each, checkout, orchestrator.level()) != null)
                                 .toList(),
                         (each, to) -> to.text(each)));
         };

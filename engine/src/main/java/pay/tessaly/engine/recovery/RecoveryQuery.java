@@ -32,8 +32,8 @@ public sealed interface RecoveryQuery extends Encodable {
      */
     record FindUnsent(List<String> sagas, boolean fails) implements RecoveryQuery {}
 
-    /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. */
-    record FindLateFact(String operation) implements RecoveryQuery {}
+    /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. The owner is empty below V0_4. */
+    record FindLateFact(String operation, String owner) implements RecoveryQuery {}
 
     /** Gives open breaks, oldest first. They include every row that the books lack, unless it is a capture's. */
     record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
@@ -45,11 +45,11 @@ public sealed interface RecoveryQuery extends Encodable {
         return switch (this) {
             case Status(String afterKey) -> ok(recovery == null ? RecoveryStatus.OVER : recovery.status(afterKey));
             case FindUnsent asked -> ok(findUnsent(asked, recovery, book));
-            case FindLateFact(String operation) -> {
+            case FindLateFact(String operation, String owner) -> {
                 boolean posting = book instanceof Orchestrator shard
                         && shard.outbox().holds(entry -> entry.operation().equals(operation));
-                yield ok(out ->
-                        out.flag(archive.find(LateFact.key(operation)) != null).flag(!posting));
+                yield ok(out -> out.flag(LateFact.find(archive, operation, owner, book.level()) != null)
+                        .flag(!posting));
             }
             case ListLosses(int afterNumber, int limit) -> {
                 List<Break> page = recovery != null && book instanceof Orchestrator
@@ -92,7 +92,8 @@ public sealed interface RecoveryQuery extends Encodable {
     default void write(Encoder out) {
         switch (this) {
             case Outdated() -> out.number(0);
-            case FindLateFact(String operation) -> out.number(2).text(operation);
+            case FindLateFact(String operation, String owner) ->
+                (owner.isEmpty() ? out.number(2) : out.number(6).text(owner)).text(operation);
             case Status(String afterKey) -> out.number(3).text(afterKey);
             case FindUnsent(List<String> sagas, boolean fails) ->
                 out.number(4).list(sagas, (key, to) -> to.text(key)).flag(fails);
@@ -105,7 +106,11 @@ public sealed interface RecoveryQuery extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0, 1 -> new Outdated();
-            case 2 -> new FindLateFact(in.text());
+            case 2 -> new FindLateFact(in.text(), "");
+            case 6 -> {
+                String owner = in.text();
+                yield new FindLateFact(in.text(), owner);
+            }
             case 3 -> new Status(in.text());
             case 4 -> new FindUnsent(in.list(Decoder::text), in.flag());
             case 5 -> new ListLosses(in.count(), in.count());

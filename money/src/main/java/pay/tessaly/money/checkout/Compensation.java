@@ -28,6 +28,11 @@ final class Compensation {
                 steps.open(Kind.CAPTURE, leg, checkout.createdAtMs, context);
             }
             Step reversal = steps.reversal(leg);
+            if (reversal.isWaived()
+                    && isReversalDue(checkout, leg)
+                    && context.level().atLeast(FeatureLevel.V0_4)) {
+                reversal.markDoneBefore();
+            }
             if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
                 checkout.post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
                 reversal.waive();

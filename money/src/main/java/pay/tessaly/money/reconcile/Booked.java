@@ -16,6 +16,7 @@ import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;
@@ -25,6 +26,11 @@ public record Booked(Movement movement, String checkout, String seller) implemen
     /** The id that decides which checkout shard has it. */
     public String subject() {
         return checkout.isEmpty() ? movement.id() : checkout;
+    }
+
+    /** See {@link OperationRef#owner}. It is empty for what concerns the platform alone. */
+    public String owner() {
+        return checkout.isEmpty() ? seller : checkout;
     }
 
     /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */

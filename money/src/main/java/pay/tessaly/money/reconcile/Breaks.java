@@ -42,7 +42,8 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
      * @param cleared gets what the entries add to the clearing account
      */
     void raise(Difference found, Sums cleared, long nowMs) {
-        Break earlier = firstOf(found.either().id());
+        String operationKey = operationKey(found.either().id(), found.owner());
+        Break earlier = firstOf(operationKey);
         Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
         Difference single = requireNonNull(named(found));
         if (earlier != null && whole != null) {
@@ -55,24 +56,34 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
             boolean repeated = earlier != null && found.inLedger() == null;
             add(repeated ? found.because(Difference.Cause.DUPLICATE) : single, cleared, nowMs);
             if (earlier == null) {
-                archive.append(Stored.BREAK_INDEX, operationKey(found.either().id()), out -> out.number(count));
+                archive.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
             }
         }
     }
 
-    private @Nullable Break firstOf(String operation) {
-        Archive.Item indexed = archive.find(operationKey(operation));
+    private @Nullable Break firstOf(String operationKey) {
+        Archive.Item indexed = archive.find(operationKey);
         return indexed == null ? null : findOwn(indexed.value().count());
     }
 
-    private static String operationKey(String operation) {
-        return "!operation:" + operation;
+    /** Another gateway's operation may have taken the id. */
+    private String operationKey(String operation, String owner) {
+        String own = "!operation@" + owner + ':' + operation;
+        String plain = "!operation:" + operation;
+        if (owner.isEmpty() || !books.level().atLeast(FeatureLevel.V0_4)) {
+            return plain;
+        }
+        Break first = firstOf(plain);
+        boolean isTaken = first != null
+                && !first.difference().owner().isEmpty()
+                && !first.difference().owner().equals(owner);
+        return isTaken || firstOf(own) != null ? own : plain;
     }
 
     /** The difference of an operation whose row is a break, resolved or not, because the shard has no record of it. */
     @Nullable
-    Difference lackingRecord(String operation) {
-        Break found = firstOf(operation);
+    Difference lackingRecord(String operation, String owner) {
+        Break found = firstOf(operationKey(operation, owner));
         return found == null || found.difference().inLedger() != null ? null : found.difference();
     }
 

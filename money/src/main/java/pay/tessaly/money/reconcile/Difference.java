@@ -52,6 +52,11 @@ public record Difference(
         return requireNonNull(atGateway == null ? inLedger : atGateway);
     }
 
+    /** See {@link Booked#owner}. */
+    String owner() {
+        return checkout.isEmpty() ? seller : checkout;
+    }
+
     /** For each currency, what the gateway's record has more than the ledger's. There are no zeros. */
     public Map<String, Long> amounts() {
         Map<String, Long> amounts = new TreeMap<>();

@@ -20,7 +20,8 @@ record Failures(Reconciliation state) implements Declines.Booker {
         state.books().heardDecline(decline.ref());
         Movement failure = Movement.failureOf(decline);
         boolean unposted = rowOf(decline) == Row.TAKEN_UNPOSTED;
-        if ((unposted || state.isNew(failure)) && state.books().fit(failure, decline.ref()) == Books.Fit.NOW) {
+        if ((unposted || state.isNew(failure, decline.ref()))
+                && state.books().fit(failure, decline.ref()) == Books.Fit.NOW) {
             state.post(failure, decline.ref(), nowMs);
             if (unposted) {
                 declines().save(decline, Row.TAKEN);
@@ -32,7 +33,10 @@ record Failures(Reconciliation state) implements Declines.Booker {
     /** The operation's row may have come first, while no saga had the operation. */
     @Override
     public void closeBreak(Decline decline, long nowMs) {
-        Difference lacking = awaitsRow(decline) ? state.breaks().lackingRecord(decline.operation()) : null;
+        Difference lacking = awaitsRow(decline)
+                ? state.breaks()
+                        .lackingRecord(decline.operation(), decline.ref().owner())
+                : null;
         if (lacking != null && isRowOf(decline, lacking.either())) {
             state.raise(lacking.recordOnly(), nowMs);
             takeRow(decline, lacking.seller(), nowMs);
@@ -64,8 +68,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
             return null;
         }
         Movement side = found.either();
-        String owner = found.checkout().isEmpty() ? found.seller() : found.checkout();
-        Declines.Saved saved = declines().find(owner, side.id(), side.currency(), side.amount());
+        Declines.Saved saved = declines().find(found.owner(), side.id(), side.currency(), side.amount());
         return saved != null && isRowOf(saved.decline(), side) ? saved : null;
     }
 
@@ -76,7 +79,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
     }
 
     private boolean awaitsRow(Decline decline) {
-        return state.isNew(Movement.failureOf(decline));
+        return state.isNew(Movement.failureOf(decline), decline.ref());
     }
 
     private void takeRow(Decline decline, String rowsSeller, long nowMs) {

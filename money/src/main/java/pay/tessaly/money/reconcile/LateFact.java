@@ -1,8 +1,12 @@
 package pay.tessaly.money.reconcile;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
 /**
  * Something that the gateway did by itself, and that is booked.
@@ -16,9 +20,55 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
 
-    /** The archive's key for it, by the gateway's id. */
-    public static String key(String operation) {
+    /**
+     * The archive's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
+     * fact's owner, from which that gateway follows, or else the gateway's number.
+     */
+    static String key(Booked fact, int gateway, FeatureLevel level) {
+        String operation = fact.movement().id();
+        if (!level.atLeast(FeatureLevel.V0_4)) {
+            return plainKey(operation);
+        }
+        return fact.owner().isEmpty() ? key(operation, gateway) : key(operation, fact.owner());
+    }
+
+    private static String plainKey(String operation) {
         return "!late:" + operation;
+    }
+
+    private static String key(String operation, String owner) {
+        return "!late@" + owner + ':' + operation;
+    }
+
+    private static String key(String operation, int gateway) {
+        return "!late#" + gateway + ':' + operation;
+    }
+
+    /** That of a fee's or bank transfer's key, or 0 if it has none. */
+    public static int gatewayIn(String key) {
+        return key.startsWith("!late#") ? Integer.parseInt(key.substring("!late#".length(), key.indexOf(':'))) : 0;
+    }
+
+    /** The record of a fact about this checkout, or about this seller's payout. */
+    public static Archive.@Nullable Item find(Archive archive, String operation, String owner, FeatureLevel level) {
+        return find(
+                archive, key(operation, owner), operation, old -> old.owner().equals(owner), level);
+    }
+
+    /** The record of a fee or bank transfer. */
+    public static Archive.@Nullable Item find(Archive archive, Movement row, int gateway, FeatureLevel level) {
+        return find(
+                archive, key(row.id(), gateway), row.id(), old -> old.movement().equals(row), level);
+    }
+
+    /** @param isSame tells whether what an earlier release booked under this id is the fact */
+    private static Archive.@Nullable Item find(
+            Archive archive, String key, String operation, Predicate<Booked> isSame, FeatureLevel level) {
+        Archive.Item old = archive.find(plainKey(operation));
+        return !level.atLeast(FeatureLevel.V0_4)
+                        || (old != null && isSame.test(read(old.value().fork()).booked))
+                ? old
+                : archive.find(key);
     }
 
     public String id() {

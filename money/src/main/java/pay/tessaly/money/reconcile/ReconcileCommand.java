@@ -34,8 +34,12 @@ public sealed interface ReconcileCommand extends Encodable {
         }
     }
 
-    /** A gateway's fee or a bank transfer, from the feed. */
-    record BookRow(Movement row) implements ReconcileCommand {}
+    /** A gateway's fee or a bank transfer, from the feed. Its gateway's number is 0 below V0_4. */
+    record BookRow(Movement row, int gateway) implements ReconcileCommand {
+        public BookRow(Movement row) {
+            this(row, 0);
+        }
+    }
 
     /**
      * @param type one of the three unknown ones, which says where the row's money went
@@ -85,7 +89,8 @@ public sealed interface ReconcileCommand extends Encodable {
             }
             case Correct(Correction correction) -> correction.write(out.number(30));
             case Mended() -> out.number(31);
-            case BookRow(Movement row) -> row.write(out.number(3));
+            case BookRow(Movement row, int gateway) ->
+                row.write(gateway == 0 ? out.number(3) : out.number(32).number(gateway));
             case ResolveUnknown asked -> {
                 Break.writeKeyName(
                                 asked.keyName,
@@ -132,6 +137,10 @@ public sealed interface ReconcileCommand extends Encodable {
                         tag == 4 ? 0 : in.number());
             case 5 -> new SavePosition(in.count(), Position.read(in));
             case 30 -> new Correct(Correction.read(in));
+            case 32 -> {
+                int gateway = in.count();
+                yield new BookRow(Movement.read(in), gateway);
+            }
             case 31 -> new Mended();
             case 80 ->
                 new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->

@@ -66,7 +66,7 @@ public final class Reconciliation implements Encodable {
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
             case ReconcileCommand.Resolve asked -> breaks.resolve(asked, nowMs);
             case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
-            case ReconcileCommand.BookRow(Movement row) -> book(row, nowMs);
+            case ReconcileCommand.BookRow(Movement row, int gateway) -> book(row, gateway, nowMs);
             case ReconcileCommand.ResolveUnknown asked -> {
                 Sums cleared = new Sums();
                 Reply resolved = breaks.resolveUnknown(asked, cleared, nowMs);
@@ -145,7 +145,7 @@ public final class Reconciliation implements Encodable {
     private Reply book(Movement fact, OperationRef parent, long nowMs) {
         if (keepsDeclines() && fact.type() == Movement.Type.failureOf(parent.kind())) {
             failures.book(new Decline(parent, fact.id(), fact.currency(), fact.amount()), nowMs);
-        } else if (isNew(fact) && books.fit(fact, parent) == Books.Fit.NOW) {
+        } else if (isNew(fact, parent) && books.fit(fact, parent) == Books.Fit.NOW) {
             post(fact, parent, nowMs);
         }
         return Verdict.OK;
@@ -159,12 +159,14 @@ public final class Reconciliation implements Encodable {
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
         long excess = books.book(fact, parent, nowMs);
-        Archive.Item listed = archive.find(LateFact.key(fact.id()));
-        LateFact unposted = listed == null ? null : LateFact.read(listed.value());
-        if (unposted == null) {
+        Archive.Item listed = LateFact.find(archive, fact.id(), parent.owner(), books.level());
+        if (listed == null) {
             record(fact, parent, seller, false, nowMs);
-        } else if (unposted.isSilent()) {
-            archive.append(Stored.LATE_FACT, LateFact.key(fact.id()), unposted.announced(nowMs));
+        } else {
+            LateFact unposted = LateFact.read(listed.value());
+            if (unposted.isSilent()) {
+                archive.append(Stored.LATE_FACT, listed.key(), unposted.announced(nowMs));
+            }
         }
         if (excess > 0) {
             Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
@@ -176,7 +178,7 @@ public final class Reconciliation implements Encodable {
 
     void record(Movement fact, OperationRef parent, String seller, boolean isSilent, long nowMs) {
         boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
-        record(new Booked(fact, checkoutOf(parent), seller), isTransfer ? parent.part() : "", isSilent, nowMs);
+        record(new Booked(fact, checkoutOf(parent), seller), 0, isTransfer ? parent.part() : "", isSilent, nowMs);
         if (fact.type().isFailure()) {
             // No row will bring it into the totals.
             countOnBothSides(fact);
@@ -187,8 +189,10 @@ public final class Reconciliation implements Encodable {
         return ref.kind() == OperationRef.Kind.PAYOUT ? "" : ref.owner();
     }
 
-    private Reply book(Movement row, long nowMs) {
-        if (row.type().isStandalone() && isNew(row)) {
+    private Reply book(Movement row, int gateway, long nowMs) {
+        if (row.type().isStandalone()
+                && books.level().atLeast(row.type().since())
+                && LateFact.find(archive, row, gateway, books.level()) == null) {
             EntryKind kind = row.type() == Movement.Type.FEE
                     ? EntryKind.GATEWAY_FEE
                     : row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
@@ -197,20 +201,21 @@ public final class Reconciliation implements Encodable {
                         new Entry(kind, "", row.currency(), Split.whole(Math.abs(row.amount())), "", "", row.id()),
                         nowMs);
             }
-            record(new Booked(row, "", ""), "", false, nowMs);
+            record(new Booked(row, "", ""), gateway, "", false, nowMs);
         }
         return Verdict.OK;
     }
 
-    boolean isNew(Movement fact) {
-        return books.level().atLeast(fact.type().since()) && archive.find(LateFact.key(fact.id())) == null;
+    boolean isNew(Movement fact, OperationRef parent) {
+        return books.level().atLeast(fact.type().since())
+                && LateFact.find(archive, fact.id(), parent.owner(), books.level()) == null;
     }
 
-    private void record(Booked fact, String transfer, boolean isSilent, long nowMs) {
+    private void record(Booked fact, int gateway, String transfer, boolean isSilent, long nowMs) {
         lateFacts++;
         long position = archive.append(
                 Stored.LATE_FACT,
-                LateFact.key(fact.movement().id()),
+                LateFact.key(fact, gateway, books.level()),
                 new LateFact(shard, lateFacts, fact, nowMs, transfer, isSilent));
         archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }

@@ -12,6 +12,9 @@ public final class Step implements Encodable {
     /** In the binary form it comes before the state, and is no state's number. */
     private static final int WITHHELD_FOLLOWS = 100;
 
+    /** It comes before that. */
+    private static final int WAS_DONE = 120;
+
     private enum State {
         UNUSED,
         OPEN,
@@ -30,6 +33,7 @@ public final class Step implements Encodable {
     private String declineCode = "";
     private long withheld;
     private long withheldNext;
+    private boolean wasDone;
 
     /** Opens the next attempt, under a new key. */
     public void open(long nowMs) {
@@ -67,6 +71,15 @@ public final class Step implements Encodable {
     public void waive() {
         state = State.WAIVED;
         withheld = 0;
+    }
+
+    /** It had succeeded or been waived, and a late fact has made it due again. */
+    public void markDoneBefore() {
+        wasDone = true;
+    }
+
+    public boolean wasDoneBefore() {
+        return wasDone;
     }
 
     public boolean isWaived() {
@@ -138,6 +151,9 @@ public final class Step implements Encodable {
         if (!declineCode().isEmpty()) {
             out.number(Outcome.DECLINE_CODE_FOLLOWS).text(declineCode);
         }
+        if (wasDone) {
+            out.number(WAS_DONE);
+        }
         if (isReduced()) {
             out.number(WITHHELD_FOLLOWS).number(withheld).number(withheldNext);
         }
@@ -154,6 +170,7 @@ public final class Step implements Encodable {
         if (in.skipIf(Outcome.DECLINE_CODE_FOLLOWS)) {
             step.declineCode = in.text();
         }
+        step.wasDone = in.skipIf(WAS_DONE);
         int first = in.count();
         if (first == WITHHELD_FOLLOWS) {
             step.withheld = in.number();

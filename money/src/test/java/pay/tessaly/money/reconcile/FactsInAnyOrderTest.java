@@ -251,7 +251,8 @@ class FactsInAnyOrderTest {
         }
 
         private boolean isWin(String operation) {
-            return LateFact.read(shop.archive().find(LateFact.key(operation)).value())
+            return LateFact.read(LateFact.find(shop.archive(), operation, "c", FeatureLevel.LATEST)
+                                    .value())
                             .booked()
                             .movement()
                             .type()

@@ -194,6 +194,7 @@ class LateFactsTest {
         shop.settle(VOID, "", SUCCEEDED);
 
         assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.UNDOING);
+        assertThat(shop.checkout().steps().reversal(0).wasDoneBefore()).isTrue();
         shop.apply(
                 new CheckoutCommand.Settle(new Outcome(new OperationRef(REVERSAL, "c", "a", 2), SUCCEEDED, "again")));
         assertBooks(0, 0, 0);

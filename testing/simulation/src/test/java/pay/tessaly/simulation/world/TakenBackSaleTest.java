@@ -56,8 +56,8 @@ class TakenBackSaleTest {
     /** The protocol has no call that takes a refund back. */
     @Test
     @ExpectedToFail(value = "unsent-refund-follows-chargeback", withExceptions = AssertionError.class)
-    void norDoesOneThatIsPendingThere() {
-        world.gateway().setWeather(Weather.parse("{\"async\": 1, \"async_ms\": [20000, 20000]}"));
+    void norDoesOneThatIsOnItsWay() {
+        world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [20000, 20000]}"));
         askForRefund();
         takeBack("chargebacks");
         time.passMs(60_000);

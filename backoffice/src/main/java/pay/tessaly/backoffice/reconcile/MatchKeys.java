@@ -1,0 +1,68 @@
+package pay.tessaly.backoffice.reconcile;
+
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * What a row and a record are matched by. Gateways share nothing, so two may have operations that agree in their ids and
+ * all else. From V0_4 the gateway's number is therefore added to the fingerprint.
+ */
+record MatchKeys(References references, int gateways, Books books) {
+    /** A fee's or bank transfer's reference, which is otherwise empty, starts with this if its gateway isn't the first. */
+    private static final String GATEWAY = "gateway ";
+
+    private static final int MAX_GATEWAYS = 10_000;
+
+    /** Whether this is a key that the movement can have had, at any level and with any list of gateways. */
+    static boolean isOf(Movement movement, long key) {
+        return Long.compareUnsigned(key - movement.fingerprint(), MAX_GATEWAYS) < 0;
+    }
+
+    boolean tellGatewaysApart() {
+        return gateways > 1 && books.level().atLeast(FeatureLevel.V0_4);
+    }
+
+    /** The row as it waits, with all that shows its gateway. */
+    static Settlements.Row placed(Settlements.Row row, int gateway) {
+        return gateway > 0 && row.movement().type().isStandalone()
+                ? new Settlements.Row(row.seq(), row.movement(), GATEWAY + (gateway + 1))
+                : row;
+    }
+
+    /** @param row one that is {@link #placed} */
+    int gatewayOf(Settlements.Row row) {
+        if (!tellGatewaysApart()) {
+            return 0;
+        }
+        if (row.movement().type().isStandalone()) {
+            return row.reference().matches(GATEWAY + "[1-9][0-9]{0,3}")
+                    ? Integer.parseInt(row.reference().substring(GATEWAY.length())) - 1
+                    : 0;
+        }
+        OperationRef ref = references.parse(row.reference());
+        return ref == null ? 0 : Gateway.placeOf(ref.owner(), gateways);
+    }
+
+    long of(Settlements.Row row) {
+        return row.movement().fingerprint() + gatewayOf(row);
+    }
+
+    /** @param recordKey that of the archive's record which lists it */
+    long of(Booked booked, String recordKey) {
+        long fingerprint = booked.movement().fingerprint();
+        if (!tellGatewaysApart()) {
+            return fingerprint;
+        }
+        return fingerprint
+                + (booked.owner().isEmpty()
+                        ? LateFact.gatewayIn(recordKey)
+                        : Gateway.placeOf(booked.owner(), gateways));
+    }
+}
