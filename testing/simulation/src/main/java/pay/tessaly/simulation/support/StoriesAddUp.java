@@ -68,8 +68,15 @@ public record StoriesAddUp(World world) implements Scenario {
 
     private void checkOrder(String id, List<JsonNode> events) {
         List<JsonNode> refunds = readAll("/v1/checkouts/" + id + "/refunds?limit=2", "refunds");
+        List<String> cameBack = data(events, "refund.returned")
+                .filter(fact -> text(fact, "checkout").equals(id))
+                .map(fact -> fact.path("refund").asString(""))
+                .toList();
         List<JsonNode> told = data(events, "refund.succeeded", "refund.failed")
                 .filter(refund -> text(refund, "checkout").equals(id))
+                .map(refund -> cameBack.contains(text(refund, "id"))
+                        ? refund.deepCopy().asObject().put("failed_late", true)
+                        : refund)
                 .toList();
         Violation.unless(
                 refunds.size() == told.size() && refunds.containsAll(told),
