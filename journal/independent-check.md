@@ -54,7 +54,7 @@ full run fails unless every one of them notices.
 | 5 Refusals | Half of the clients walk away from a refusal. Their ids exist neither in the cluster nor at the gateway |
 | 5 Codes | Only documented statuses; `retriable` and `Retry-After`; 409 for a reused id, and each other 409 only for its own call; 200 exactly when final |
 | `already_paid`, `never_made` | The gateway paid it and the break is the right one, or it hadn't made it. Either way it is neither saved nor in the journal |
-| A restored copy | Until `promote` no write reaches the gateway, no webhook is sent and no work is taken. Until `--resume` no refund or payout is made. A lost cursor gets 410 |
+| A restored copy | Until `promote` no write reaches the gateway, no webhook is sent and no work is taken. Until `--resume` nothing is asked of the gateway, and within 60 s of it every saved checkout is final. A lost cursor gets 410 |
 | Holds | One stays `authorized` until a client asks otherwise, and ends 7 days after its creation |
 | Legs | Each answer foretells the leg's end, also when calls race. A leg is captured once, after its call and before it reads `captured`, with its share of fee and tax and one event. The rest of the hold is voided |
 | Pending funds | Until the release a leg adds nothing to the payable balance. The release comes once, with one event, never before its call or time, and reads the same ever after |
@@ -76,8 +76,8 @@ full run fails unless every one of them notices.
 | Webhooks | Every event arrives, signed |
 | Operations | Replicas recover, moves end, writes go on in a partition, `verify` passes, `reconcile` exits as it should |
 
-A restore takes back the answers since its backup, so those count as unknown. A checkout or refund with an unmatched break from
-that time is excused from "a final status is true" and, if it is a checkout, from "the right entries": 23 of 3,495 in run 7.
+A restore takes back the answers since its backup, so those count as unknown. No final status or entry is excused. Three things count as true only after a restore: `timed_out` for a checkout
+that was cut off before all its captures, a lost payout that is booked ahead of its sales, and a break that closes once its open checkout has been looked up.
 
 **Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, the new order types across a restore,
 3-D Secure on a manual checkout, an unreported pass at a throttling gateway, the amount of `charged_back`, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
@@ -178,6 +178,7 @@ the tests that their authors had changed found two more. Run 33, after commits h
 
 **One limit of this check is looser.** After a restore, a hold's cancel gets 503 for 65 s, where 0.2.2 took 34, so 24 holds of run 31 ended over 60 s
 after they were sent again. Promise 2 counts from an accepted cancel. Such a cancel must now be accepted within 85 s, and every other checkout keeps its 60.
+[0.4.0](recovery.md#deciding-nothing-again) took that allowance out.
 
 ## The rest of 0.3.0
 

@@ -49,7 +49,39 @@ returned it. Crediting the return's break as well looked enough, but a later res
 merged, some ten seconds in which a run could pay it. Now the ledger adopts the payout and its returns in one step, from
 the rows in the breaks, whatever the balance. The breaks then close as matched.
 
-The feed doesn't say whose a refund is. One of a checkout with a single seller is booked, and otherwise its sellers are held.
+0.3.0 dropped the parent of a refund's row, and so could book only those of checkouts with one seller. [That is fixed](bugs/lost-refund-of-many-sellers-is-unbooked.md).
+
+## Deciding nothing again
+
+0.3.0's gate let each saga run again, call by call, and each call looked for its own signs of what had happened. That was wrong in seven ways,
+all with one cause: the gateway's present answer to one call isn't the answer that the lost cluster got. A capture that failed later reads as declined, a
+void may not show yet, and a rejected order has left nothing at all.
+
+| Option | Verdict |
+| --- | --- |
+| One more search for each case | What 0.3.0 had become. Each new kind of order or late fact needed a rule for every other. Not built |
+| **Read the whole record, then commit its outcome in one command** | Chosen. `RecordSearch` reads, and `Reinstatement` holds all the rules |
+| Go on selling meanwhile | A new order and a rejected one both have an empty record, so one of them would be wrong. Not built |
+
+**The price: no sale is made between the promotion and `recover --resume`,** at least 65 s and however long the clients take to send everything again. Not even a void leaves,
+so one guard at the gateway's endpoint enforces it. An order that was cut off halfway is undone, where 0.3.0 finished it. Until `--finish`, a new payment gets 503 while the search is down.
+
+Which checkouts are in doubt is replicated state: the shard counts its restores, and each checkout has the count at which it was last known. So a new leader, a split's child and
+a restore of a restored cluster all agree, with no clock involved, and a million parked holds cost nothing until one is touched. The rows of a checkout in doubt become breaks
+instead of waiting for it. That one rule tells a capture that failed late from a declined one, hands the command its chargebacks, and wakes a parked hold that was captured.
+
+The suite `lost-history` takes a backup among 60 orders of every kind, adds late facts, rejected calls and a lagging search, and compares the copy with the gateway's true record.
+It showed these mistakes in the first version:
+
+| Mistake | Now |
+| --- | --- |
+| A reversal that had failed after its checkout's end was sent again, though an operator may have paid that break by hand | It is a break again, unless the gateway shows a later attempt. A won dispute waits for the checkout's end likewise |
+| A leg whose failure had overtaken its success came back sold | A void with an undoing reason proves that no leg was |
+| The search stopped at the attempt that succeeded, and missed an earlier one that had failed late | Every attempt up to the last is read |
+| A void with another reason than the lost cluster's was rejected under its spoiled key, and took over a minute | Those keys are skipped |
+
+What leaves no trace can't be recovered: [a pending payout](bugs/resume-pays-beside-pending-payout.md), [a leg's cancel](bugs/canceled-leg-is-captured-after-restore.md),
+[a rejected order](bugs/restore-charges-a-rejected-order.md) and [a cancel whose void never left](bugs/restore-completes-unvoided-cancel.md).
 
 ## Cursors
 

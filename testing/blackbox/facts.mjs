@@ -109,11 +109,18 @@ export class Facts {
     );
   }
 
+  /** The operations that the gateway had from a cluster that was lost. @param {string | undefined} path @param {string} type */
+  leftByLostCluster(path, type) {
+    const { lost } = this.evidence;
+    return this.operationsOf(path).filter((each) => lost && each.type === type && each.created < lost.to);
+  }
+
   /** Whether this request came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
   wasNeverMade({ verb, path, sent, done }) {
     const { lost, resumed } = this.evidence;
     const made = this.operationsOf(path).some(
-      ({ type, created }) => created < done && (verb === "put" || type === "capture"),
+      ({ type, status, created }) =>
+        created < done && (verb === "put" ? type === "authorization" || status !== "declined" : type === "capture"),
     );
     return lost && done > lost.to && sent < (resumed?.to ?? Infinity) && !made;
   }

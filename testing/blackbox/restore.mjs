@@ -95,12 +95,15 @@ export async function restore(stage) {
     await expectPayoutRefused(stage, "too-early");
   });
   await step("clients send again what was open at the backup or came later, and all of it is answered", async () => {
+    // New shoppers would only pile up behind the wait, so they come back when it is over.
+    traffic.arriving = false;
     const { answered } = await traffic.resend(again);
     await rig.gateway("PUT", "/sim/weather", HEALTHY);
     const late = new AbortController();
     const timeUp = sleep(ANSWERED_MS, "late", { signal: late.signal }).catch(() => {});
     const outcome = await Promise.race([answered, timeUp]);
     late.abort();
+    traffic.play();
     if (outcome === "late") throw new Error("some requests got no definite answer");
   });
   await step("`tpay recover` books the rest, and only its resume lets a call to the gateway out", async () => {

@@ -228,12 +228,20 @@ export const CLIENT_PROMISES = [
         const clockStart = facts.asked(path, body?.capture === "manual" ? "capture" : "put");
         const timeoutS = body?.three_d_secure?.timeout_s ?? body?.timeout_s ?? 0;
         const expires = facts.callsOn(path).find(({ answer }) => answer.action)?.answer.action?.expires_at;
+        // A restore undoes what was due to be captured when the cluster was lost, and was neither captured whole nor voided.
+        const wasCutOff =
+          facts.asked(path, "put") < (facts.evidence.lost?.to ?? 0) &&
+          (clockStart < (facts.evidence.lost?.to ?? 0) ||
+            facts.leftByLostCluster(path, "authorization").length === 0) &&
+          facts.leftByLostCluster(path, "capture").length < (final.legs?.length ?? 0) &&
+          facts.leftByLostCluster(path, "void").length === 0;
         /** @type {Record<string, boolean>} */
         const truths = {
           authorization_declined: declined("authorization"),
           capture_declined: declined("capture"),
           canceled: facts.asked(path, final.per_leg ? "leg-cancel" : "cancel") < undone,
-          timed_out: undone >= (expires ? Date.parse(expires) - CLOCK_SLACK_MS : clockStart + timeoutS * 1000),
+          timed_out:
+            wasCutOff || undone >= (expires ? Date.parse(expires) - CLOCK_SLACK_MS : clockStart + timeoutS * 1000),
         };
         expect(truths[final.reason ?? ""], path, final);
       }

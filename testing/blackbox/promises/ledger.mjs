@@ -1,6 +1,6 @@
 // Promises about entries, balances, refunds and payouts.
 import { isDeepStrictEqual } from "node:util";
-import { creditTo, tamper, tamperFinal } from "../facts.mjs";
+import { creditTo, pathOf, tamper, tamperFinal } from "../facts.mjs";
 import { group, isOk, sum } from "../tools.mjs";
 import { accountPath } from "../traffic.mjs";
 
@@ -168,7 +168,13 @@ export const LEDGER_PROMISES = [
   {
     name: "5 A payout never exceeds the payable balance, nor fails when covered",
     check(facts, expect) {
-      for (const { entry, left } of reservations(facts.evidence.journal)) expect(left >= 0, entry, { left });
+      for (const { entry, left } of reservations(facts.evidence.journal)) {
+        // A restored cluster books a payout that the gateway has, even before the sales that had covered it.
+        const isRebooked =
+          Date.parse(entry.posted_at) > (facts.evidence.lost?.to ?? Infinity) &&
+          facts.leftByLostCluster(pathOf(entry), "payout").length > 0;
+        expect(left >= 0 || isRebooked, entry, { left });
+      }
       const postingsOn = postingsByAccount(facts);
       for (const { path, seller, final } of facts.saved.filter(({ final }) => final.reason === "insufficient_funds")) {
         const postings = postingsOn(accountPath(payableOf(seller), final.currency ?? ""));

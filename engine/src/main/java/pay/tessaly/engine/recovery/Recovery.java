@@ -131,6 +131,8 @@ public final class Recovery {
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent)
             when doubted != null && doubted.count() > MAX_DOUBTED && sagas.find(resent.subject()) == null ->
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");
+            case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) ->
+                refusal(refund.subject(), _ -> false);
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(

@@ -1,0 +1,14 @@
+# restore-charges-a-rejected-order
+
+**Found by** a model-run test of restores.
+
+**How it showed.** The gateway had rejected an order, and its shopper had ordered again. Both were sent again, and both were charged.
+
+**Cause.** An order with no authorization at the gateway was taken as new.
+
+**Fix.** Until the resume it gets 409 `never_made`, and one that was open in the backup is undone. See [Deciding nothing again](../recovery.md#deciding-nothing-again), which also has the cost: sales wait for `recover --resume`.
+
+**Test.** The suite `lost-history` and `promotion`.
+
+**No fix is possible** for one that is first sent again after the resume. Take two histories from one backup: in one the order was rejected, and in the other never sent. The backup and every read of the gateway are the
+same in both, and so is the request. The second must be charged, or no order ever could be. `UntracedTest.aRejectedOrderThatIsFirstSentAgainAfterTheResumeIsNotCharged` is expected to fail.

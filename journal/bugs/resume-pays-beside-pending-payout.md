@@ -1,0 +1,15 @@
+# resume-pays-beside-pending-payout
+
+**Found by** a model's reading of this project's manual and journal.
+
+**How it showed.** A payout from after the backup is still pending at the gateway, and nobody sends it again before `recover --resume`. The next payout pays that money again. An old node that starts again can pay too.
+
+**Cause.** The gateway can be searched only by reference, and its feed has no row until the payout is paid.
+
+**Fix.** None is possible for a payout that nobody names: its id is the client's choice, so the history with it and the one without give the same backup and the same answers to every read that a node could think of.
+Waiting doesn't help, since nothing bounds how long a bank takes. [The other options](../recovery.md#when-payouts-may-resume) fail for the same reason.
+
+Two parts were narrowed. A pending payout that *is* sent again used to get 503 for as long as the balance didn't cover it or its seller was held, and so stayed unknown. It is now booked whatever the balance.
+And no restored node can stop an old one, so the manual's step 4 replaces the gateway's key.
+
+**Test.** `UntracedTest.aPendingPayoutThatNobodyNamesIsNotPaidAgain` is expected to fail. `RecoveryTest.whatTheGatewayTookIsBookedBehindAChargeback` has the part that is fixed.
