@@ -30,6 +30,11 @@ public record AllShards(Exchange exchange, Placement placement) {
         return Coverage.of(placement, query);
     }
 
+    /** Like {@link #survey}, for a query whose answer may be long. */
+    public void readEach(Encodable query, Consumer<List<Decoder>> then) {
+        exchange.readEach(list(), checked(query), then);
+    }
+
     /** Gives the answers in the order of {@link #list}. */
     public void survey(Encodable query, Consumer<List<Decoder>> then) {
         exchange.survey(list(), checked(query), then);

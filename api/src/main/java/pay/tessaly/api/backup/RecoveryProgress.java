@@ -3,13 +3,13 @@ package pay.tessaly.api.backup;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.reconcile.Standing;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
-import pay.tessaly.engine.shard.ShardKinds;
 
 /**
  * How far a recovery has got, over all shards.
@@ -24,13 +24,17 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing, boolean 
      */
     static void read(Exchange exchange, String afterKey, Consumer<RecoveryProgress> then) {
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
-        exchange.readEach(
-                ShardKinds.shards(exchange.placement()),
-                new Query.OfRecovery(new RecoveryQuery.Status(afterKey)),
-                answers -> Standing.read(
-                        exchange,
-                        standing -> then.accept(new RecoveryProgress(
-                                answers.stream().map(RecoveryStatus::read).toList(), standing, isOutwaited))));
+        new AllShards(exchange)
+                .readEach(
+                        new Query.OfRecovery(new RecoveryQuery.Status(afterKey)),
+                        answers -> Standing.read(
+                                exchange,
+                                standing -> then.accept(new RecoveryProgress(
+                                        answers.stream()
+                                                .map(RecoveryStatus::read)
+                                                .toList(),
+                                        standing,
+                                        isOutwaited))));
     }
 
     /** Whether all that the gateway had settled by the promotion is matched or is a break, and no checkout waits to be looked up. */

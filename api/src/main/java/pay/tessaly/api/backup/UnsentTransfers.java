@@ -4,12 +4,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
-import pay.tessaly.engine.shard.ShardKinds;
 
 /**
  * The refunds and payouts that an operator asks to have failed, by their keys.
@@ -25,7 +25,7 @@ record UnsentTransfers(Set<String> waiting, Set<String> failed) {
 
     private static void ask(Exchange exchange, List<String> keys, boolean fails, Consumer<UnsentTransfers> then) {
         var query = new Query.OfRecovery(new RecoveryQuery.FindUnsent(keys, fails));
-        exchange.readEach(ShardKinds.shards(exchange.placement()), query, answers -> {
+        new AllShards(exchange).readEach(query, answers -> {
             var found = new UnsentTransfers(new HashSet<>(), new HashSet<>());
             for (Decoder answer : answers) {
                 found.waiting.addAll(answer.list(Decoder::text));

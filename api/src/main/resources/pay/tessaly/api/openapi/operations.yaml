@@ -96,6 +96,7 @@ calls:
   DELETE /v1/keys/{name}:
     operationId: revokeKey
     summary: Revoke a key, for good
+    description: After a 200 the key works at no node. A 504 may name nodes that are out of reach, at which it may still work.
     answers: {200: Key}
   POST /v1/keys/{name}/reinstate:
     operationId: reinstateKey
