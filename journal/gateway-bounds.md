@@ -78,5 +78,5 @@ The one run of `faults.json` at 500 since then **failed**: 1,715 of 76,718 payme
 32 cores, the checker's gateway lagged 2.4 s at p99, and some calls were first made again 60 s after the restart. [The causes were found later](proofs-after-a-crash.md),
 and since then a proof survives a crash and a whole reversal has the short wait.
 
-**What is left.** Beyond those 1,000 watches, a doubled hold is never captured, and lapses. A search that lags and keys that are
-dropped, both at once, can still move money twice, which the feed turns into a break.
+**What is left.** Since then the feed is [a second witness](bugs/new-leader-trusts-lagging-search.md), and [every doubled hold is watched](bugs/second-holds-stay-on-cards.md).
+[Two broken bounds at once](bugs/two-broken-bounds-pay-twice.md) can still move money twice, which the feed turns into a break.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a decline that came in an answer searched for an earlier attempt. A callback's went straight to the log, and so did one that an operator had named.
 
-**Fix.** Every decision goes through `InFlightCall.decide`.
+**Fix.** Every decision goes through `InFlightCall.decide`. The search also used the latest attempt's amount, so it missed one from before a chargeback. It takes the amount from that attempt's row in the feed.
 
 **Cost.** One search for each such decline.
 

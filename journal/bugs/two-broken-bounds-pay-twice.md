@@ -7,7 +7,7 @@
 **Cause.** A replay trusted any empty search, and the margin of a saved proof rests on the time of day.
 
 **Fix.** **Partly fixed.** Both go through [the second witness](new-leader-trusts-lagging-search.md). A refund or payout is replayed only within 10 s of a moment at which the feed lacked it, and only once the search shows the leader's canaries.
-So whatever has succeeded is found, however far the search lags, however soon keys are dropped and wherever the clocks are.
+So whatever has succeeded is found, however far the search lags and wherever the clocks are, as long as keys last 20 s.
 
 **What has no fix.** Take an operation that is still pending, or whose row is late, while the search misses it and shows every operation that the node knows. If its key is dropped too, each read that the protocol has gives the same answer as for a request that never arrived.
 A node that never sends again in that state never ends a payment whose request was lost, and one that does may make a second operation. The same holds for a new key after a stored 500, if the search lags by more than 30 s.

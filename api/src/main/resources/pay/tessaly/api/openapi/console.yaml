@@ -101,7 +101,7 @@ schemas:
     required: [reference, outcome]
     properties:
       reference: {type: string}
-      attempt: {type: integer, minimum: 1, description: "The latest, unless given."}
+      attempt: {type: integer, minimum: 1, description: "The latest, unless given. A reversal's is the one that ends its reference."}
       outcome: {type: string, enum: [succeeded, failed]}
       gateway_operation: {type: string, description: "The gateway's id, for a call that succeeded."}
   SettledCall:

@@ -10,15 +10,17 @@ import pay.tessaly.money.saga.OperationRef;
 final class EarlierAttempt {
     private EarlierAttempt() {}
 
-    static GatewayCall of(GatewayCall declined) {
+    /** A chargeback may have lowered the amount since, so a larger one in the feed counts. Reconciliation reports the difference. */
+    static GatewayCall of(GatewayCall declined, ShardFeed feed) {
         OperationRef ref = declined.ref();
         int attempt = ref.attempt() - Integer.highestOneBit(ref.attempt()) + 1;
+        var earlier = new OperationRef(ref.kind(), ref.owner(), ref.part(), attempt);
+        String reference = feed.references().reference(earlier);
+        long amount = feed.rowsOf(ref.owner()).stream()
+                .filter(row -> row.reference().equals(reference))
+                .mapToLong(row -> row.movement().amount())
+                .reduce(declined.amount(), Math::max);
         return new GatewayCall(
-                new OperationRef(ref.kind(), ref.owner(), ref.part(), attempt),
-                declined.sinceMs(),
-                declined.amount(),
-                declined.currency(),
-                declined.subject(),
-                declined.reason());
+                earlier, declined.sinceMs(), amount, declined.currency(), declined.subject(), declined.reason());
     }
 }

@@ -279,7 +279,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
         OperationRef ref = call.ref();
-        dispatcher.scheduler().gateway().search(EarlierAttempt.of(call), gatewayResult -> {
+        dispatcher.scheduler().gateway().search(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
             dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
             dispatcher.report(

@@ -118,7 +118,7 @@ final class SpareHold {
                 pausedUntilMs = ++attempt > PROMPT_KEYS ? dispatcher.loop().nowMs() + PAUSE_MS : Long.MIN_VALUE;
             }
             if (kind == Kind.REVERSAL && answer instanceof GatewayResult.Decided && !answer.isSuccess()) {
-                ask(gateway()::search, EarlierAttempt.of(call), earlier -> {
+                ask(gateway()::search, EarlierAttempt.of(call, dispatcher.feed()), earlier -> {
                     if (earlier.isSuccess()
                             || (attempt > PROMPT_KEYS
                                     && dispatcher.loop().wallMs() - checkout.changedAtMs() > GIVE_UP_MS)) {

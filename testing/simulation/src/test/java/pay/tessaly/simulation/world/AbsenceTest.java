@@ -17,6 +17,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What counts as proof that a call made nothing. */
@@ -213,21 +214,25 @@ class AbsenceTest extends DoubtWorld {
     }
 
     /** The first reversal is made unseen, so the gateway declines every later one, and says so by a callback. */
-    @Test
-    void aReversalsDeclineByCallbackLooksForAnEarlierAttempt() {
-        long hiddenUntilMs = time.nowMs() + 10_000;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReversalsDeclineByCallbackLooksForAnEarlierAttempt(boolean chargebackBetween) {
+        long hiddenUntilMs = time.nowMs() + (chargebackBetween ? 45_000 : 10_000);
         world.gateway().intercept(request -> {
             if (time.nowMs() < hiddenUntilMs
                     && isSearch(request)
                     && request.target().contains(":x:")) {
                 return json(200, "{\"operations\": []}");
             }
-            if (time.nowMs() < hiddenUntilMs && request.target().matches("/v1/settlements.after=[1-9].*")) {
+            if (time.nowMs() < hiddenUntilMs && request.target().matches("/v1/settlements.*limit=(?!1$).*")) {
                 return new Response(
                         200, Headers.NONE, "seq,id,type,reference,parent,currency,amount\n".getBytes(UTF_8));
             }
             if (!request.target().equals("/v1/refunds")) {
                 return null;
+            }
+            if (chargebackBetween && sent("/v1/refunds") == 1) {
+                chargeBackPartOfCapture(request);
             }
             weather(HIDDEN);
             time.afterMs(50, this::calm);
@@ -237,6 +242,15 @@ class AbsenceTest extends DoubtWorld {
         time.passMs(70_000);
 
         assertThat(status(CHECKOUT)).isEqualTo("compensated");
+    }
+
+    private void chargeBackPartOfCapture(Request reversal) {
+        JsonNode body = Json.MAPPER.readTree(reversal.body());
+        world.gateway().callBack("""
+                {"operation": {"id": "op_dispute", "type": "chargeback", "status": "succeeded", "reference": "%s",
+                 "amount": 100, "currency": "USD", "parent": "%s"}}""".formatted(
+                        body.path("reference").asString().replace(":x:", ":c:"),
+                        body.path("capture").asString()));
     }
 
     private Response declineByCallback(Request refund) {
