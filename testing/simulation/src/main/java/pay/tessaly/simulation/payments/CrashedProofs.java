@@ -34,9 +34,12 @@ public final class CrashedProofs implements Scenario {
         world.gateway().setWeather(CALM);
         world.client().await("PUT", "/v1/checkouts/sale?wait=5", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1000}]}""");
+        // A sale that the search still misses would hold the proof back by itself.
+        world.time().passMs(30_000);
         world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": 30000}");
         String error = time.any(List.of("error_500_before", "error_500_after"));
         world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1, \"" + error + "\": 1}"));
+        HandedProofs.expectTheMargin(world);
         world.client().await("PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}");
         world.client().await("PUT", REFUND, "{\"seller\": \"a\", \"amount\": 100}");
         long startMs = time.nowMs();

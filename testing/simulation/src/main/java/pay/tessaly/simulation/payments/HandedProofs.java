@@ -17,10 +17,23 @@ public final class HandedProofs implements Scenario {
     /** The proof takes 34 s, and each of the two hand-overs may add 4 s for a canary. */
     private static final long PAID_WITHIN_MS = 45_000;
 
+    private static final long MARGIN_MS = 30_000;
+
     private final World world;
 
     public HandedProofs(World world) {
         this.world = world;
+    }
+
+    /** From now on. The feed shows an operation that has succeeded, so no double payment would tell that a proof was cut short. */
+    static void expectTheMargin(World world) {
+        long soonestMs = world.time().nowMs() + MARGIN_MS;
+        world.gateway().onCall((caller, request) -> {
+            String key = request.headers().get("idempotency-key");
+            if (key != null && key.endsWith(":2") && world.time().nowMs() < soonestMs) {
+                world.time().fail(caller + " took the key " + key + " within the margin of a lagging search", null);
+            }
+        });
     }
 
     @Override
@@ -28,10 +41,13 @@ public final class HandedProofs implements Scenario {
         world.gateway().setWeather(CALM);
         world.client().await("PUT", "/v1/checkouts/sale?wait=5", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1000}]}""");
+        // A sale that the search still misses would hold the proof back by itself.
+        world.time().passMs(30_000);
         world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": 30000}");
         String error = world.time().any(List.of("error_500_before", "error_500_after"));
         world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1, \"" + error + "\": 1}"));
         long startMs = world.time().nowMs();
+        expectTheMargin(world);
         world.client().await("PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}");
         world.time().passMs(100);
         world.gateway().setWeather(CALM);
