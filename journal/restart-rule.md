@@ -41,4 +41,4 @@ reached a floor, and is damaged until it has that record.
 
 [Quorum marks](quorum-marks.md) later lifted the wait for a dead peer.
 
-**What it can't do.** Two old copies at once look like two healthy replicas. [Five replicas](five-replicas.md) survive that.
+**What it can't do.** Two old copies at once look like two healthy replicas. [Five replicas](five-replicas.md) survive that, and [a third that is up](bugs/two-old-disks-look-healthy.md) is heard.

@@ -2,8 +2,8 @@
 # Sourced by plant-bugs.sh.
 
 # The restart rule in a group of five.
-plant three-reports five-close-calls replica/RestartRule 'return peers().allMatch(peer -> reports.containsKey(peer)' \
-  'return reports.size() >= Shard.majorityOf(replicas) || peers().allMatch(peer -> reports.containsKey(peer)'
+plant three-reports five-close-calls replica/RestartRule 'reports.containsKey(peer) || ' \
+  'reports.size() >= Shard.majorityOf(replicas) || reports.containsKey(peer) || '
 plant offer-without-commit five-close-calls replica/FloorOffers 'first.last.isBefore(log.applied())' true
 plant offer-without-nonce five-close-calls replica/RestartRule 'offer.nonce() == nonce && ' ''
 plant nearest-log-excuses five-close-calls replica/RestartRule '? other : one' '? one : other'

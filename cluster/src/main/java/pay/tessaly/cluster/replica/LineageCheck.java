@@ -19,6 +19,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.View;
@@ -32,7 +33,8 @@ import pay.tessaly.cluster.store.Storage;
  *
  * <p>A folder changes only while its node is down. So a node that starts from one passes no packet to or from the peers
  * of its shards until each has compared {@link Lineage}s with it. Its placement may be a stranger's too, so it keeps away
- * from all other nodes until one has a placement that is at least as new. It runs on reactor 0.
+ * from all other nodes until one has a placement that is at least as new. Two folders from one copy agree with each other, so
+ * nodes that have only just started also yield to a stranger that has been serving. It runs on reactor 0.
  */
 public final class LineageCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LineageCheck.class);
@@ -45,6 +47,11 @@ public final class LineageCheck {
             this node's data folder has another history than its peers': it is from a copy of the cluster that ran on its \
             own, or from before a loss was accepted. Nothing in it is deleted. Give the node its own folder, or an empty one""";
 
+    private static final String OUTRANKED = """
+            this node's data folder has another history than a node that has been serving, and no node that has been \
+            serving shares it. Nothing is deleted. If the folder is from a copy of the cluster, give this node its own, or an \
+            empty one. If the other node's is the wrong one, stop that node and restart this one""";
+
     private enum Verdict {
         /** It has some of the same shards, and they agree. */
         SAME,
@@ -54,13 +61,25 @@ public final class LineageCheck {
         STRANGER
     }
 
-    /** @param conflict in an answer, whether the question conflicted with all that the answerer knows */
-    private record Proof(boolean isAnswer, long nonce, boolean conflict, long version, Map<Integer, Lineage> shards)
+    /**
+     * @param conflict in an answer, whether the question conflicted with all that the answerer knows
+     * @param hasServed takes no bytes unless it is true, which it can be since V0_4
+     */
+    private record Proof(
+            boolean isAnswer,
+            long nonce,
+            boolean conflict,
+            long version,
+            Map<Integer, Lineage> shards,
+            boolean hasServed)
             implements Encodable {
         @Override
         public void write(Encoder out) {
             out.flag(isAnswer).number(nonce).flag(conflict).number(version);
             out.list(shards.entrySet(), (each, to) -> each.getValue().recent().write(to.number(each.getKey())));
+            if (hasServed) {
+                out.flag(true);
+            }
         }
 
         static Proof read(Decoder in) {
@@ -70,7 +89,8 @@ public final class LineageCheck {
                     in.flag(),
                     in.number(),
                     in.list(from -> Map.entry(from.count(), Lineage.read(from))).stream()
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)));
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
+                    in.remaining() > 0 && in.flag());
         }
     }
 
@@ -83,10 +103,14 @@ public final class LineageCheck {
     private final Map<String, Verdict> verdicts = new ConcurrentHashMap<>();
     private final Set<String> unansweredPeers = ConcurrentHashMap.newKeySet();
     private final Set<String> toAsk = ConcurrentHashMap.newKeySet();
+    private final Set<String> serving = new TreeSet<>();
     private final long nonce;
     private final long startedMs;
     private boolean awaitsPlacement;
     private boolean toldOfRefusal;
+
+    /** Whether some replica has been current in this run. */
+    private boolean hasServed;
 
     /** Whether this folder may yet turn out to be the stranger. */
     private boolean onProbation;
@@ -94,6 +118,7 @@ public final class LineageCheck {
     private volatile boolean placementIsOld = true;
     private volatile boolean teachesEmptyNodes;
     private volatile boolean refused;
+    private volatile boolean outranked;
     private volatile boolean allowsAll = true;
 
     /** @param messageBatcher sends even what {@link #allows} would hold back */
@@ -160,10 +185,13 @@ public final class LineageCheck {
 
     /** Empty unless this node's folder is the one that doesn't belong. */
     public String whyRefused() {
-        return refused ? REFUSAL : "";
+        return !refused ? "" : outranked ? OUTRANKED : REFUSAL;
     }
 
     private void tick() {
+        hasServed = hasServed
+                || (view.replicas().values().stream().anyMatch(each -> each.state() == ReplicaStatus.State.CURRENT)
+                        && view.placement().featureLevel().atLeast(FeatureLevel.V0_4));
         if (allowsAll) {
             return;
         }
@@ -171,7 +199,7 @@ public final class LineageCheck {
         toAsk.remove(self.address());
         for (String address : new TreeSet<>(toAsk)) {
             toAsk.remove(address);
-            send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own)));
+            send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own), hasServed));
         }
     }
 
@@ -184,9 +212,14 @@ public final class LineageCheck {
                         .anyMatch(each ->
                                 each.getValue().conflictsWith(requireNonNull(theirs.shards.get(each.getKey()))));
         if (!theirs.isAnswer) {
-            send(from, new Proof(true, theirs.nonce, conflict, version(), shared));
+            send(from, new Proof(true, theirs.nonce, conflict, version(), shared, hasServed));
         } else if (theirs.nonce != nonce) {
             return;
+        }
+        if (theirs.hasServed) {
+            serving.add(from);
+        } else {
+            serving.remove(from);
         }
         if (conflict) {
             if (verdicts.put(from, Verdict.STRANGER) != Verdict.STRANGER) {
@@ -206,13 +239,18 @@ public final class LineageCheck {
                 verdicts.values().stream().filter(Verdict.STRANGER::equals).count();
         boolean agreesWithAll = strangers == 0 && placementIsOld && unansweredPeers.isEmpty();
         onProbation &= !verdicts.containsValue(Verdict.SAME) && (awaitsPlacement || !agreesWithAll);
-        refused = onProbation && strangers > 0;
+        outranked = !hasServed && !onProbation && isServedBy(Verdict.STRANGER) && !isServedBy(Verdict.SAME);
+        refused = outranked || (onProbation && strangers > 0);
         teachesEmptyNodes = strangers == 0 && (unansweredPeers.isEmpty() || loop.nowMs() - startedMs > OBJECTIONS_MS);
         allowsAll = agreesWithAll;
         if (refused && !toldOfRefusal && (strangers > 1 || loop.nowMs() - startedMs > OBJECTIONS_MS)) {
             toldOfRefusal = true;
-            LOG.error(REFUSAL);
+            LOG.error(whyRefused());
         }
+    }
+
+    private boolean isServedBy(Verdict verdict) {
+        return serving.stream().anyMatch(address -> verdicts.get(address) == verdict);
     }
 
     private long version() {

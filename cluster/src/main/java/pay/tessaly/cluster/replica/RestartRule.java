@@ -57,6 +57,7 @@ final class RestartRule {
     private boolean halted;
     private boolean movingIn;
     private int newSeat = Shard.NO_REPLICA_ID;
+    private boolean waitsForAbsent;
     private boolean inherited;
     private boolean isInheritanceDurable;
     private @Nullable LogPosition acceptedBeyond;
@@ -178,7 +179,8 @@ final class RestartRule {
     }
 
     private boolean hasEnoughReports() {
-        return peers().allMatch(peer -> reports.containsKey(peer) || isOut(peer) || abandoned.contains(peer));
+        return peers().allMatch(peer ->
+                reports.containsKey(peer) || (isOut(peer) && !waitsForAbsent) || abandoned.contains(peer));
     }
 
     private boolean lacksUnexcusedReport() {
@@ -242,6 +244,11 @@ final class RestartRule {
     /** The replica, if any, that has a new host by a move that has yet to be cleared. */
     void setNewSeat(int replicaId) {
         newSeat = replicaId;
+    }
+
+    /** For a moment even a peer that is out is waited for. If this disk and the one that says so are both old, it has the rest. */
+    void setWaitsForAbsent(boolean waits) {
+        waitsForAbsent = waits;
     }
 
     /** On an operator's word, this peer is waited for no longer. What only it and this replica's lost past held is lost. */

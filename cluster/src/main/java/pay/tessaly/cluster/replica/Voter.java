@@ -34,6 +34,9 @@ final class Voter implements Consensus.Owner {
     /** How long a leader's word stands that this replica is out, or may stop. It is repeated while it holds. */
     private static final long WORD_STANDS_MS = 500;
 
+    /** A peer that is up has answered this long after another did. */
+    private static final long ABSENT_ANSWER_MS = 1000;
+
     private final Reactor reactor;
     private final Replicas.Shared shared;
     private final Replica replica;
@@ -49,6 +52,8 @@ final class Voter implements Consensus.Owner {
     private final Abandonment abandonment;
     private final FloorOffers offers;
     private final Halt halt;
+    private final ForkWatch forks;
+    private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
@@ -73,6 +78,7 @@ final class Voter implements Consensus.Owner {
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
+        forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
@@ -242,7 +248,10 @@ final class Voter implements Consensus.Owner {
                     peers.send(from, Kind.MAY_STOP, _ -> {});
                 }
             }
-            case EXCLUDED -> excludedUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
+            case EXCLUDED -> {
+                excludedUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
+                forks.onExcludedBy(from);
+            }
             case MAY_STOP -> mayStopUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
             case ROLL_CALL -> {
                 roll.onCall(message);
@@ -274,6 +283,8 @@ final class Voter implements Consensus.Owner {
         }
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
+        firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());
+        rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS);
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         Placement placement = reactor.view().placement();

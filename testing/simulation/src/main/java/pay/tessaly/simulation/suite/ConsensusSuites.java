@@ -12,6 +12,7 @@ import pay.tessaly.simulation.consensus.SlowDisks;
 import pay.tessaly.simulation.consensus.TwoLost;
 import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CutMoves;
+import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -47,6 +48,16 @@ public final class ConsensusSuites {
                                 time -> oneShard(threeNodes(time)),
                                 world -> List.of(new Absences(world), new ReplicasAgree(world))),
                         30),
+                new Listed(
+                        new Suite(
+                                "old-disks", time -> oneShard(threeNodes(time)), world -> List.of(new OldDisks(world))),
+                        10),
+                new Listed(
+                        new Suite(
+                                "five-old-disks",
+                                time -> oneShard(TwoLost.shape(time)),
+                                world -> List.of(new OldDisks(world))),
+                        5),
                 new Listed(new Suite("one-failing", ConsensusSuites::threeNodes, ConsensusSuites::oneFailing), 20),
                 new Listed(new Suite("five-one-failing", TwoLost::shape, ConsensusSuites::oneFailing), 10),
                 new Listed(new Suite("cut-moves", time -> oneShard(threeNodes(time)), ConsensusSuites::cutMoves), 20),

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.consensus.TwoLost;
+import pay.tessaly.simulation.fault.Ailments;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.scale.Operator;
@@ -25,7 +26,10 @@ final class FiveReplicaSuites {
 
     static Stream<Listed> all() {
         return Stream.of(
-                new Listed(new Suite("five-faults", FiveReplicaSuites::five, Suites::standard), 20),
+                new Listed(
+                        new Suite(
+                                "five-faults", FiveReplicaSuites::five, world -> standard(world, new Ailments(world))),
+                        20),
                 new Listed(
                         new Suite("five-moves", FiveReplicaSuites::five, world -> standard(world, new Operator(world))),
                         8),

@@ -12,6 +12,7 @@ import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.check.UndoingLeavesASign;
 import pay.tessaly.simulation.console.Operator;
+import pay.tessaly.simulation.fault.Ailments;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
@@ -76,7 +77,7 @@ public final class Suites {
                             Shape::small,
                             world -> List.of(new BadRequests(world), new ReplicasAgree(world))),
                     4),
-            new Listed(new Suite("faults", Shape::small, Suites::standard), 300),
+            new Listed(new Suite("faults", Shape::small, world -> standard(world, new Ailments(world))), 300),
             new Listed(
                     new Suite(
                             "upgrade",
