@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
@@ -41,6 +42,7 @@ final class LostPayments {
     private static final int PAGE = 500;
 
     private final Exchange exchange;
+    private final AllShards shards;
     private final References references;
 
     private final SortedMap<String, String> overstated = new TreeMap<>();
@@ -49,25 +51,26 @@ final class LostPayments {
 
     private LostPayments(Exchange exchange) {
         this.exchange = exchange;
+        shards = new AllShards(exchange);
         references = new References(exchange.placement().clusterName());
     }
 
     static void book(Exchange exchange, Consumer<LostPayments> then) {
         LostPayments lost = new LostPayments(exchange);
-        Fanout.forEach(
-                ShardKinds.shards(exchange.placement()),
-                (shard, done) -> lost.bookAfter(0, shard, done),
-                () -> then.accept(lost));
+        Fanout.forEach(lost.shards.list(), (shard, done) -> lost.bookAfter(0, shard, done), () -> then.accept(lost));
     }
 
     private void bookAfter(int number, Shard shard, Runnable done) {
-        exchange.read(shard, new Query.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE)), answer -> {
-            List<Break> page = answer.list(Break::read);
-            Fanout.forEach(
-                    page,
-                    this::book,
-                    page.size() < PAGE ? done : () -> bookAfter(page.getLast().number(), shard, done));
-        });
+        exchange.read(
+                shard, shards.checked(new Query.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE))), answer -> {
+                    List<Break> page = answer.list(Break::read);
+                    Fanout.forEach(
+                            page,
+                            this::book,
+                            page.size() < PAGE
+                                    ? done
+                                    : () -> bookAfter(page.getLast().number(), shard, done));
+                });
     }
 
     void requirePosted() {
