@@ -121,14 +121,16 @@ public final class Server {
         return desks.computeIfAbsent(reactor.index(), index -> {
             References references = new References(reactor.view().placement().clusterName());
             CallTimeouts timeouts = new CallTimeouts(reactor.loop());
+            List<HttpGateway.Endpoint> gateways = endpointsOf(reactor);
             return new GatewayScheduler(
                     reactor.loop(),
                     new HttpGateway(
-                            endpointsOf(reactor),
+                            gateways,
                             config.gatewayKey(),
                             references,
                             timeouts,
                             new ProfileInForce(reactor, config.gatewayProfile())),
+                    gateways.size(),
                     gatewayCapacity,
                     timeouts,
                     () -> GatewaySettings.agreedKeyTtlMs(

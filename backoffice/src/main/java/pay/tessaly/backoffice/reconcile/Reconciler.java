@@ -15,6 +15,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
@@ -44,6 +45,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Reconciliation state;
     private final Reactor reactor;
     private final Leader leader;
+    private final BackgroundPace pace;
     private final Matching matching;
     private final Mending mending;
     private final FailureTotals failures;
@@ -68,6 +70,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     Reconciler(ReconcileExtension extension, Leader leader) {
         this.extension = extension;
         this.leader = leader;
+        pace = new BackgroundPace(extension.reactor().loop(), leader);
         state = extension.state();
         reactor = extension.reactor();
         startedMs = reactor.loop().nowMs();
@@ -140,7 +143,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     public void tick() {
         followSplits();
         relays.values().forEach(FeedRelay::tick);
-        if (leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
+        if (!pace.takeStep()) {
             return;
         }
         long nowMs = reactor.loop().nowMs();

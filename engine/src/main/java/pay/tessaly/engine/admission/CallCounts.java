@@ -1,6 +1,8 @@
 package pay.tessaly.engine.admission;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What one reactor's gateway calls have done since it last told {@link GatewayCapacity}. Counting is a plain increment. */
 public final class CallCounts {
@@ -8,7 +10,7 @@ public final class CallCounts {
     public enum State {
         /** It is queued or under way. */
         ACTIVE,
-        /** Its last request got no answer. */
+        /** Its last request got no answer, or its service refuses every call. */
         OVERDUE,
         /** It waits for something other than capacity, such as a bank's decision. */
         WAITING
@@ -20,6 +22,10 @@ public final class CallCounts {
     private final int[] open = new int[Priority.OPERATIONS.size() * STATES];
 
     final int[] opened = new int[Priority.OPERATIONS.size()];
+
+    /** The change in the number of those that are {@link State#OVERDUE}. */
+    final Map<Service, Integer> overdue = new HashMap<>();
+
     int sent;
     int unsent;
     int refused;
@@ -32,13 +38,20 @@ public final class CallCounts {
         open[cell(priority, State.ACTIVE)]++;
     }
 
-    public void moved(Priority priority, State from, State to) {
-        open[cell(priority, from)]--;
-        open[cell(priority, to)]++;
+    public void moved(Service service, State from, State to) {
+        add(service, from, -1);
+        add(service, to, 1);
     }
 
-    public void closed(Priority priority, State from, boolean withOutcome) {
-        open[cell(priority, from)]--;
+    private void add(Service service, State state, int calls) {
+        open[cell(service.priority(), state)] += calls;
+        if (state == State.OVERDUE) {
+            overdue.merge(service, calls, Integer::sum);
+        }
+    }
+
+    public void closed(Service service, State from, boolean withOutcome) {
+        add(service, from, -1);
         settled += withOutcome ? 1 : 0;
     }
 
@@ -51,8 +64,8 @@ public final class CallCounts {
         unsent++;
     }
 
-    public void refused() {
-        refused++;
+    public void refused(int calls) {
+        refused += calls;
     }
 
     public void answered(long tookMs) {
@@ -70,6 +83,7 @@ public final class CallCounts {
 
     void addOpen(CallCounts change) {
         Arrays.setAll(open, cell -> open[cell] + change.open[cell]);
+        change.overdue.forEach((service, calls) -> overdue.merge(service, calls, Integer::sum));
     }
 
     private static int cell(Priority priority, State state) {

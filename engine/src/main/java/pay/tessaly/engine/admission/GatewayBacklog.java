@@ -68,25 +68,42 @@ final class GatewayBacklog {
     }
 
     boolean hasOverdueCalls() {
-        return overdue(Priority.AUTHORIZATION) || overdue(Priority.TRANSFER);
+        for (Priority each : Priority.OPERATIONS) {
+            if (overdue(each, Service.ANY_PLACE) > STRAY_OVERDUE_CALLS) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** A gateway that answers no payouts may still take checkouts, and the reverse. */
-    private boolean overdue(Priority priority) {
-        int count = priority == Priority.TRANSFER
-                ? totals.open(priority, OVERDUE)
-                : totals.open(Priority.CAPTURE, OVERDUE) + totals.open(Priority.AUTHORIZATION, OVERDUE);
-        return count > STRAY_OVERDUE_CALLS;
+    private int overdue(Priority priority, int place) {
+        int count = 0;
+        for (Priority each : Priority.OPERATIONS) {
+            if (failTogether(each, priority)) {
+                count += place == Service.ANY_PLACE
+                        ? totals.open(each, OVERDUE)
+                        : totals.overdue.getOrDefault(new Service(place, each), 0);
+            }
+        }
+        return count;
+    }
+
+    /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
+    private static boolean failTogether(Priority one, Priority other) {
+        return one == other || !(one.isTransfer() || other.isTransfer());
     }
 
     /** A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. */
-    boolean isTooLongForOutage(Priority priority) {
-        if (!overdue(priority)) {
+    boolean isTooLongForOutage(Priority priority, int place) {
+        if (overdue(priority, place) <= STRAY_OVERDUE_CALLS) {
             return false;
         }
+        // In an outage of everything, all that is overdue comes back at once.
         double owed = 0;
         for (Priority each : Priority.OPERATIONS) {
-            owed += calls(each, totals.open(each, ACTIVE) + totals.open(each, OVERDUE));
+            boolean counts =
+                    failTogether(each, priority) || overdue(Priority.AUTHORIZATION, place) > STRAY_OVERDUE_CALLS;
+            owed += calls(each, totals.open(each, ACTIVE) + (counts ? totals.open(each, OVERDUE) : 0));
         }
         return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
     }

@@ -28,8 +28,14 @@ public final class GatewayCapacity {
     /** The part of its deadline that work may spend in the queue. The rest is for the gateway, retries and a failover. */
     private static final double DEADLINE_SHARE = 0.25;
 
-    /** Bounds the node's memory. All but checkouts stop at half of it. */
+    /** Bounds the node's memory. Payouts, which a bank may keep for days, stop at half of it, and all but checkouts at three quarters. */
     private static final int MAX_OPEN_CALLS = 250_000;
+
+    /** The voids of expired holds get this share however many checkouts there are. */
+    private static final double EXPIRY_SHARE = 0.1;
+
+    /** New shoppers get this share however many wait, since those may all have walked away. */
+    private static final double CROWDED_SHARE = 0.05;
 
     private static final long DRAIN_MS = 5;
     private static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
@@ -40,10 +46,16 @@ public final class GatewayCapacity {
     private final TokenBucket callTokens = new TokenBucket();
     private final TokenBucket pollTokens = new TokenBucket();
     private final TokenBucket shareTokens = new TokenBucket();
+    private final TokenBucket expiryTokens = new TokenBucket();
+    private final TokenBucket crowdTokens = new TokenBucket();
+    private final Crowd crowd = new Crowd();
     private long updatedMs;
     private boolean draining;
     private volatile boolean limited;
     private volatile boolean strained;
+
+    /** What the gateway has lately shown that it takes at most. Infinite if it has shown no limit. */
+    private volatile double knownPerS = Double.POSITIVE_INFINITY;
 
     public GatewayCapacity(long nowMs) {
         updatedMs = nowMs;
@@ -79,8 +91,7 @@ public final class GatewayCapacity {
             }
             // Evenly spaced, a run's calls would take each of the gateway's places as it frees, and leave other nodes
             // the refusals.
-            callTokens.take(
-                    next.priority() == Priority.TRANSFER ? timer.random().nextExponential() : 1);
+            callTokens.take(next.priority().isTransfer() ? timer.random().nextExponential() : 1);
             pollTokens.take(next.priority().isPoll() ? 1 : 0);
             next.loop().execute(next.send());
         }
@@ -108,11 +119,14 @@ public final class GatewayCapacity {
         }
         callTokens.refill(limit.perS(), elapsedMs);
         shareTokens.refill(SHARE * limit.perS(), elapsedMs);
+        expiryTokens.refill(EXPIRY_SHARE * limit.perS(), elapsedMs);
+        crowdTokens.refill(CROWDED_SHARE * knownPerS, elapsedMs);
         pollTokens.refill(SHARE * limit.capacityPerS(), elapsedMs);
     }
 
     private void publish() {
         limited = limit.isOn();
+        knownPerS = limited ? limit.perS() : limit.capacityPerS();
         strained = limited || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
     }
 
@@ -120,16 +134,17 @@ public final class GatewayCapacity {
      * Returns null and counts on the work, or says why it is refused.
      *
      * @param priority of its first call
+     * @param place which of several gateways gets its calls
      * @param calls how many it will make
      * @param timeoutMs after which it would be undone
      */
-    public @Nullable String admit(Priority priority, int calls, long timeoutMs, long nowMs) {
+    public @Nullable String admit(Priority priority, int place, int calls, long timeoutMs, long nowMs) {
         if (priority == Priority.AUTHORIZATION && !strained) {
             return null;
         }
         synchronized (this) {
             advance(nowMs);
-            String why = whyClosed(priority);
+            String why = whyClosed(priority, place);
             if (why == null) {
                 why = whyTooLate(priority, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
             }
@@ -140,22 +155,60 @@ public final class GatewayCapacity {
         }
     }
 
+    public Crowd crowd() {
+        return crowd;
+    }
+
+    /** Says why an order that allows a challenge is refused, or gives null. Its {@code timeoutMs} starts at the pass. */
+    public @Nullable String whyCrowded(int captures, long timeoutMs, long nowMs) {
+        if (Double.isInfinite(knownPerS)) {
+            return null;
+        }
+        synchronized (this) {
+            advance(nowMs);
+            if (crowd.hasRoom(knownPerS, Math.min(timeoutMs, FINAL_WITHIN_MS))) {
+                return null;
+            }
+            if (!crowdTokens.hasToken()) {
+                return "the card gateway's rate limit is taken up by the shoppers who are at 3-D Secure";
+            }
+            crowdTokens.take(Crowd.callsOf(captures));
+            return null;
+        }
+    }
+
+    public boolean canReadCrowd() {
+        return crowd.canBeRead(knownPerS);
+    }
+
     /** How many voids or payouts that can wait may be opened now, up to {@code wanted}. They are counted on. */
-    public synchronized int takeSpare(int wanted, long nowMs) {
+    public synchronized int takeSpare(Priority priority, int wanted, long nowMs) {
         advance(nowMs);
+        if (whyClosed(priority, Service.ANY_PLACE) != null) {
+            return 0;
+        }
         double spare = limit.isOn()
-                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(Priority.TRANSFER)) * limit.perS())
-                : backlog.window(Priority.TRANSFER, MAX_WAIT_S / 2);
-        int granted = whyClosed(Priority.TRANSFER) == null ? Math.clamp((long) spare, 0, wanted) : 0;
-        backlog.reserve(Priority.TRANSFER, granted);
+                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(priority)) * limit.perS())
+                : backlog.window(priority, MAX_WAIT_S / 2);
+        int granted = Math.clamp((long) spare, 0, wanted);
+        if (granted == 0 && priority == Priority.VOID && limit.isOn() && expiryTokens.hasToken()) {
+            granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.perS()));
+            expiryTokens.take(granted);
+        }
+        backlog.reserve(priority, granted);
         return granted;
     }
 
-    private @Nullable String whyClosed(Priority priority) {
-        if (backlog.open() >= (priority == Priority.AUTHORIZATION ? MAX_OPEN_CALLS : MAX_OPEN_CALLS / 2)) {
+    private @Nullable String whyClosed(Priority priority, int place) {
+        int mostOpen = switch (priority) {
+            case AUTHORIZATION -> MAX_OPEN_CALLS;
+            case PAYOUT -> MAX_OPEN_CALLS / 2;
+            default -> MAX_OPEN_CALLS / 4 * 3;
+        };
+        if (backlog.open() >= mostOpen) {
             return "too many calls to the card gateway are open";
         }
-        return backlog.isTooLongForOutage(priority)
+        return backlog.isTooLongForOutage(priority, place)
                 ? "the card gateway isn't answering, and open payments come first"
                 : null;
     }
@@ -191,7 +244,8 @@ public final class GatewayCapacity {
     /** How long the gateway needs for the calls that come before one of this priority. */
     private double waitS(Priority priority) {
         double calls = 0;
-        for (Priority ahead : Priority.OPERATIONS.subList(0, priority.ordinal() + 1)) {
+        for (Priority ahead :
+                priority.isTransfer() ? Priority.OPERATIONS : Priority.OPERATIONS.subList(0, priority.ordinal() + 1)) {
             calls += backlog.calls(ahead, queue.size(ahead));
         }
         return calls / limit.perS();

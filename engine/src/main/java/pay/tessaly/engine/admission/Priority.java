@@ -6,16 +6,20 @@ import pay.tessaly.money.saga.OperationRef;
 /** The one order in which calls get the gateway's capacity when there isn't enough. */
 public enum Priority {
     CAPTURE(0),
+    /** Asks how a challenge has ended. */
+    SHOPPER_READ(2000),
     AUTHORIZATION(2000),
-    /** Voids, refunds and payouts. */
-    TRANSFER(5000),
+    /** Voids, refunds and payouts share a rank. They are counted apart, since a gateway may be down for one of them alone. */
+    VOID(5000),
+    REFUND(5000),
+    PAYOUT(5000),
     /** Asks again about an operation that has stayed pending. Polls have a share of their own. */
     POLL(0),
     /** The same for a payout, which a bank may take days over. */
     PAYOUT_POLL(30_000);
 
     static final List<Priority> ALL = List.of(values());
-    static final List<Priority> OPERATIONS = List.of(CAPTURE, AUTHORIZATION, TRANSFER);
+    static final List<Priority> OPERATIONS = List.of(CAPTURE, SHOPPER_READ, AUTHORIZATION, VOID, REFUND, PAYOUT);
     static final List<Priority> POLLS = List.of(POLL, PAYOUT_POLL);
 
     /** A call is overtaken by those of the first rank for this long and no longer, so that none starves. */
@@ -29,8 +33,14 @@ public enum Priority {
         return switch (kind) {
             case CAPTURE -> CAPTURE;
             case AUTHORIZATION -> AUTHORIZATION;
-            case VOID, REVERSAL, REFUND, PAYOUT -> TRANSFER;
+            case VOID -> VOID;
+            case REVERSAL, REFUND -> REFUND;
+            case PAYOUT -> PAYOUT;
         };
+    }
+
+    public boolean isTransfer() {
+        return this == VOID || this == REFUND || this == PAYOUT;
     }
 
     public boolean isPoll() {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.admission;
 
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
@@ -25,72 +26,79 @@ public final class ShardAdmission {
     private final Loop loop;
     private final Leader leader;
     private final GatewayCapacity gateway;
+    private final ToIntFunction<String> placeOf;
     private final MemoryCaps caps;
     private long nextSlowStepMs = Long.MIN_VALUE;
 
-    public ShardAdmission(Loop loop, Leader leader, GatewayCapacity gateway, MemoryCaps caps) {
+    /** @param placeOf which of several gateways serves a checkout or a seller */
+    public ShardAdmission(
+            Loop loop, Leader leader, GatewayCapacity gateway, ToIntFunction<String> placeOf, MemoryCaps caps) {
         this.loop = loop;
         this.leader = leader;
         this.gateway = gateway;
+        this.placeOf = placeOf;
         this.caps = caps;
     }
 
-    public @Nullable Answer checkout(Order order) {
-        return order.manualCapture()
-                ? admit(true, Priority.AUTHORIZATION, 1, GatewayCapacity.FINAL_WITHIN_MS)
-                : admit(true, Priority.AUTHORIZATION, 1 + order.legCount(), order.timeoutS() * 1000L);
+    public @Nullable Answer checkout(String id, Order order) {
+        long timeoutMs = order.manualCapture() ? GatewayCapacity.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
+        int captures = Crowd.capturesOf(order);
+        String crowded = order.threeDSecure() == null ? null : gateway.whyCrowded(captures, timeoutMs, loop.nowMs());
+        return crowded != null
+                ? Answer.overloaded(crowded)
+                : admit(true, id, Priority.AUTHORIZATION, 1 + captures, timeoutMs);
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
-    public @Nullable Answer capture(Order order) {
-        return admit(false, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L);
+    public @Nullable Answer capture(String id, Order order) {
+        return admit(false, id, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L);
     }
 
     /** The capture of one leg, which has no timeout of its own. */
-    public @Nullable Answer captureLeg() {
-        return admit(false, Priority.CAPTURE, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer captureLeg(String id) {
+        return admit(false, id, Priority.CAPTURE, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
-    /** A client's refund or payout. */
-    public @Nullable Answer transfer() {
-        return transfers(1);
+    public @Nullable Answer refunds(String checkout, int count) {
+        return admit(true, checkout, Priority.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
-    public @Nullable Answer transfers(int count) {
-        return admit(true, Priority.TRANSFER, count, GatewayCapacity.FINAL_WITHIN_MS);
+    /** One that a client asks for. */
+    public @Nullable Answer payout(String seller) {
+        return admit(true, seller, Priority.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */
-    public @Nullable Answer cancel() {
-        return admit(false, Priority.TRANSFER, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer cancel(String id) {
+        return admit(false, id, Priority.VOID, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
-    /** How many voids of expired holds may start now. Ask again soon, since it starts slowly. */
+    /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
     public int takeSpare(int wanted) {
-        return takeSpare(wanted, false);
+        return takeSpare(Priority.VOID, wanted);
     }
 
-    /** The same, for a run's payouts. */
+    /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(int wanted) {
-        return takeSpare(wanted, true);
+        return whyFull(true) == null ? takeSpare(Priority.PAYOUT, wanted) : 0;
     }
 
-    private int takeSpare(int wanted, boolean newSagas) {
+    private int takeSpare(Priority priority, int wanted) {
         boolean slow = leader.backlogMs() > PendingWrites.TARGET_DELAY_MS / 2;
-        if (wanted <= 0 || whyFull(newSagas) != null || (slow && loop.nowMs() < nextSlowStepMs)) {
+        if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
         }
-        int granted = gateway.takeSpare(wanted, loop.nowMs());
+        int granted = gateway.takeSpare(priority, wanted, loop.nowMs());
         if (granted > 0) {
             nextSlowStepMs = loop.nowMs() + SLOW_STEP_MS;
         }
         return granted;
     }
 
-    private @Nullable Answer admit(boolean newSaga, Priority priority, int calls, long timeoutMs) {
+    private @Nullable Answer admit(boolean newSaga, String owner, Priority priority, int calls, long timeoutMs) {
         String why = whyFull(newSaga);
         if (why == null) {
-            why = gateway.admit(priority, calls, timeoutMs, loop.nowMs());
+            why = gateway.admit(priority, placeOf.applyAsInt(owner), calls, timeoutMs, loop.nowMs());
         }
         return why == null ? null : Answer.overloaded(why);
     }

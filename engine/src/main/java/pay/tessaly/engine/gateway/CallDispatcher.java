@@ -131,7 +131,7 @@ public final class CallDispatcher {
     private void takeOver(GatewayCall call, CallSafety.Origin origin) {
         InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
         briefings.takenOver(inFlightCall, call.ref());
-        long leastMs = Priority.of(call.ref().kind()) == Priority.TRANSFER ? BRIEFING_MS : 1;
+        long leastMs = Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1;
         inFlightCall.startAfter(leastMs + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
     }
 

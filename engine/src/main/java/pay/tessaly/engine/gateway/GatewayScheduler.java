@@ -11,6 +11,7 @@ import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.CallCounts.State;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Service;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
@@ -33,13 +34,18 @@ public final class GatewayScheduler {
     /** More than any call's age, with what a new leader adds to that for the clocks. */
     private static final long LONG_WINDOW_MS = 7_200_000;
 
+    /** A void or reversal that has been declined this often ranks with the polls. */
+    private static final int PROMPT_ATTEMPTS = 8;
+
     private final Loop loop;
     private final Gateway gateway;
+    private final int places;
     private final GatewayCapacity capacity;
     private final CallTimeouts timeouts;
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
     private final Set<InFlightCall> polled = new HashSet<>();
+    private final RefusingServices refusing;
     private CallCounts counts = new CallCounts();
     private boolean reportDue;
     private long safeWindowMs;
@@ -47,19 +53,25 @@ public final class GatewayScheduler {
     private long authorized;
     private long declined;
 
-    /** @param timeouts those that {@code gateway} uses */
+    /**
+     * @param places how many gateways {@code gateway} stands for
+     * @param timeouts those that it uses
+     */
     public GatewayScheduler(
             Loop loop,
             Gateway gateway,
+            int places,
             GatewayCapacity capacity,
             CallTimeouts timeouts,
             LongSupplier agreedKeyTtlMs,
             Meters meters) {
         this.loop = loop;
         this.gateway = gateway;
+        this.places = places;
         this.capacity = capacity;
         this.timeouts = timeouts;
         this.meters = meters;
+        refusing = new RefusingServices(loop, this::sendInTurn);
         meters.watch(this::measure);
         setKeyTtl(agreedKeyTtlMs.getAsLong());
         loop.every(1000, () -> setKeyTtl(agreedKeyTtlMs.getAsLong()));
@@ -114,8 +126,30 @@ public final class GatewayScheduler {
         return safeWindowMs;
     }
 
+    /** @param owner see {@link OperationRef#owner} */
+    public int placeOf(String owner) {
+        return Gateway.placeOf(owner, places);
+    }
+
+    private Service serviceOf(InFlightCall inFlightCall) {
+        return new Service(places == 1 ? 0 : gateway.placeOf(inFlightCall.ref()), Priority.of(inFlightCall.kind));
+    }
+
+    /** If the only gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
+    private boolean mayBeDownAlone(InFlightCall inFlightCall) {
+        return places > 1 || Priority.of(inFlightCall.kind).isTransfer();
+    }
+
     void enqueue(InFlightCall inFlightCall) {
-        Priority priority = inFlightCall.priority();
+        if (inFlightCall.state != State.OVERDUE
+                || refusing.isEmpty()
+                || !refusing.holdBack(serviceOf(inFlightCall), inFlightCall)) {
+            sendInTurn(inFlightCall);
+        }
+    }
+
+    private void sendInTurn(InFlightCall inFlightCall) {
+        Priority priority = priorityOf(inFlightCall);
         if (capacity.mustQueue(priority)) {
             capacity.enqueue(priority, loop, () -> send(inFlightCall));
         } else {
@@ -125,12 +159,18 @@ public final class GatewayScheduler {
 
     /** A look-up allows a copy for only a few seconds. At the end of a long queue it would run out, again and again. */
     void enqueueAfterLookUp(InFlightCall inFlightCall) {
-        Priority priority = inFlightCall.priority();
+        Priority priority = priorityOf(inFlightCall);
         if (capacity.mustQueue(priority)) {
             capacity.enqueueFirst(priority, loop, () -> send(inFlightCall));
         } else {
             send(inFlightCall);
         }
+    }
+
+    private static Priority priorityOf(InFlightCall inFlightCall) {
+        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS
+                ? Priority.POLL
+                : inFlightCall.priority();
     }
 
     private void send(InFlightCall inFlightCall) {
@@ -146,7 +186,7 @@ public final class GatewayScheduler {
         long tookMs = loop.nowMs() - askedMs;
         meters.called(gatewayResult.result(), tookMs);
         if (gatewayResult instanceof GatewayResult.Throttled) {
-            counts().refused();
+            refused(inFlightCall);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
@@ -158,6 +198,9 @@ public final class GatewayScheduler {
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts().answered(tookMs);
+            if (!refusing.isEmpty() && gatewayResult.isOperation() && !inFlightCall.isPending()) {
+                counts().refused(refusing.took(serviceOf(inFlightCall)));
+            }
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
                 move(inFlightCall, State.WAITING);
             } else if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
@@ -167,18 +210,29 @@ public final class GatewayScheduler {
         }
     }
 
+    private void refused(InFlightCall inFlightCall) {
+        if (inFlightCall.isPending() || !mayBeDownAlone(inFlightCall)) {
+            counts().refused(1);
+        } else if (refusing.refused(serviceOf(inFlightCall))) {
+            move(inFlightCall, State.OVERDUE);
+        }
+    }
+
     /** For a request that belongs to no open call, and that its maker paces. */
     void observeUnqueued(GatewayResult gatewayResult, long askedMs) {
-        meters.called(gatewayResult.result(), loop.nowMs() - askedMs);
+        long tookMs = loop.nowMs() - askedMs;
+        meters.called(gatewayResult.result(), tookMs);
         counts().sent();
         if (gatewayResult instanceof GatewayResult.Throttled) {
-            counts().refused();
+            counts().refused(1);
+        } else if (gatewayResult.isAnswer()) {
+            counts().answered(tookMs);
         }
     }
 
     private void move(InFlightCall inFlightCall, State to) {
         if (!inFlightCall.isOver()) {
-            counts().moved(Priority.of(inFlightCall.kind), inFlightCall.state, to);
+            counts().moved(serviceOf(inFlightCall), inFlightCall.state, to);
             inFlightCall.state = to;
         }
     }
@@ -186,9 +240,15 @@ public final class GatewayScheduler {
     void opened(InFlightCall inFlightCall) {
         open++;
         counts().opened(Priority.of(inFlightCall.kind));
-        if (inFlightCall.isPending()) {
+        if (inFlightCall.isPending() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
         }
+    }
+
+    /** A void or reversal that is declined is tried for ever, and spends that time in pauses. */
+    private static boolean isRepeatedUndoing(InFlightCall inFlightCall) {
+        return (inFlightCall.kind == OperationRef.Kind.VOID || inFlightCall.kind == OperationRef.Kind.REVERSAL)
+                && inFlightCall.ref().attempt() > 1;
     }
 
     void becameUnknown(InFlightCall inFlightCall) {
@@ -202,7 +262,7 @@ public final class GatewayScheduler {
 
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
-        counts().closed(Priority.of(inFlightCall.kind), inFlightCall.state, settled);
+        counts().closed(serviceOf(inFlightCall), inFlightCall.state, settled);
         if (wasUnknown) {
             unknown.remove(inFlightCall);
         }

@@ -83,7 +83,7 @@ public final class SpareHolds {
         }
         nextPassMs = nowMs + PASS_EVERY_MS;
         watches.keySet().retainAll(orchestrator.watchedHolds());
-        int room = dispatcher.scheduler().capacity().mustQueue(Priority.TRANSFER)
+        int room = dispatcher.scheduler().capacity().mustQueue(Priority.VOID)
                 ? 1 + watches.size() / BUSY_PASSES_FOR_ALL
                 : SEARCHES_PER_PASS + watches.size() / PASSES_FOR_ALL;
         for (String id : orchestrator.watchedHolds()) {

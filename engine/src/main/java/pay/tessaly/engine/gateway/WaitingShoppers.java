@@ -1,5 +1,7 @@
 package pay.tessaly.engine.gateway;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.admission.Crowd;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Challenge;
@@ -32,16 +35,22 @@ import pay.tessaly.money.saga.Outcome;
  * {@link #lookLast last read}, which is sent after the deadline and never skipped, and so shows every pass before it.
  */
 public final class WaitingShoppers {
-    /** So few reads at a time wait for the polls' share that they hold no other poll up. */
+    /** In a crowd that the gateway's limit can't read in time, so few reads wait at once that they hold nothing else up. */
     private static final int MAX_QUEUED = 16;
 
-    /** One that waits longer for that misses its turn, since the deadlines behind it must not wait. */
+    /** One that waits longer for such a place misses its turn, since the deadlines behind it must not wait. */
     private static final long MAX_WAIT_MS = 1000;
 
     private static final int READS_FOR_A_RETURN = 5;
 
-    /** About a minute's worth. Then the void goes out all the same, and shows as stuck if it fails too. */
-    private static final int MAX_FAILED_LAST_LOOKS = 20;
+    /** A read that is refused is repeated this often before it is left to the next. */
+    private static final int MAX_REFUSED_LOOKS = 4;
+
+    /**
+     * A gateway that keeps answering with something else won't show a pass. After about a minute of that the void goes out, and
+     * shows as stuck if it fails too. A read that gets no answer, or is refused, doesn't count.
+     */
+    private static final int MAX_USELESS_LAST_LOOKS = 20;
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
@@ -59,10 +68,16 @@ public final class WaitingShoppers {
     /** The checkouts whose deadline has passed, until their last read is answered. */
     private final Set<String> lastLooks = new HashSet<>();
 
+    /** Of those, the ones whose read has failed. */
+    private final Set<String> unanswered = new HashSet<>();
+
+    /** The captures that each will bring, by its id's hash: a collision only leaves one uncounted. */
+    private final Int2IntMap crowd = new Int2IntOpenHashMap();
+
     private final ArrayDeque<LastLook> unqueuedLastLooks = new ArrayDeque<>();
     private int queuedLastLooks;
 
-    private record LastLook(String id, int failures, Runnable giveUp) {}
+    private record LastLook(String id, int failures, int useless, Runnable giveUp) {}
 
     private record Wait(GatewayCall call, Challenge challenge) {}
 
@@ -80,21 +95,65 @@ public final class WaitingShoppers {
         return shoppers;
     }
 
-    /** How many are awake only to be read. */
-    public int dueCount() {
-        return due.size() + lastLooks.size();
+    /** Keeps the node's {@link Crowd} up to date. A new leader meets each of those that it inherits at their next read. */
+    public void changed(Checkout checkout) {
+        Order order = checkout.order();
+        if (order.threeDSecure() == null) {
+            return;
+        }
+        int hash = checkout.key().hashCode();
+        if (checkout.awaitsShopper() && !crowd.containsKey(hash)) {
+            int captures = Crowd.capturesOf(order);
+            crowd.put(hash, captures);
+            capacity().crowd().join(captures);
+        } else if (!checkout.awaitsShopper() && crowd.containsKey(hash)) {
+            capacity().crowd().leave(crowd.remove(hash));
+        }
+    }
+
+    public void end() {
+        crowd.values().forEach((int captures) -> capacity().crowd().leave(captures));
+        crowd.clear();
+    }
+
+    /** How many are awake for a read that is still to be made or answered. */
+    public int unreadCount() {
+        return due.size() + lastLooks.size() - unanswered.size();
+    }
+
+    /** How many have expired, and wait for a last read that has failed so far. */
+    public int unansweredCount() {
+        return unanswered.size();
     }
 
     /** Reads one that has fallen due but not expired, and parks it again if its shopper isn't done. Repeat it until then. */
     public void lookAt(String id) {
         long nowMs = dispatcher.loop().nowMs();
         if (!mustWait.test(id) && due.add(id)) {
-            unqueued.put(id, nowMs);
-            queueSome();
+            look(id, 0);
         } else if (nowMs - unqueued.getOrDefault(id, nowMs) > MAX_WAIT_MS) {
             unqueued.remove(id);
             looked(id, false);
         }
+    }
+
+    private void look(String id, int refusals) {
+        if (!capacity().canReadCrowd()) {
+            unqueued.put(id, dispatcher.loop().nowMs());
+            queueSome();
+            return;
+        }
+        enqueue(
+                Priority.SHOPPER_READ,
+                () -> read(id, answer -> {
+                    if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
+                        long pauseMs =
+                                InFlightCall.pauseMs(refusals, dispatcher.loop().random());
+                        dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
+                    } else {
+                        looked(id, isOver(answer));
+                    }
+                }));
     }
 
     private void queueSome() {
@@ -119,7 +178,7 @@ public final class WaitingShoppers {
     /** Reads one that has expired, and runs {@code giveUp} unless its shopper passed in time. Repeat it until either shows. */
     public void lookLast(String id, Runnable giveUp) {
         if (!mustWait.test(id) && lastLooks.add(id)) {
-            queueLast(new LastLook(id, 0, giveUp));
+            queueLast(new LastLook(id, 0, 0, giveUp));
         }
     }
 
@@ -128,12 +187,12 @@ public final class WaitingShoppers {
         queueSomeLast();
     }
 
-    /** They rank with the voids that wait for them. */
     private void queueSomeLast() {
-        while (queuedLastLooks < MAX_QUEUED && !unqueuedLastLooks.isEmpty()) {
+        while (!unqueuedLastLooks.isEmpty()
+                && (queuedLastLooks < MAX_QUEUED || capacity().canReadCrowd())) {
             LastLook look = unqueuedLastLooks.remove();
             queuedLastLooks++;
-            enqueue(Priority.TRANSFER, () -> {
+            enqueue(Priority.SHOPPER_READ, () -> {
                 queuedLastLooks--;
                 read(look.id, answer -> lookedLast(look, answer));
                 queueSomeLast();
@@ -143,16 +202,19 @@ public final class WaitingShoppers {
 
     private void lookedLast(LastLook look, @Nullable GatewayResult answer) {
         Wait wait = waitOf(look.id);
+        unanswered.remove(look.id);
         if (answer == null || wait == null || passedInTime(wait, answer)) {
             lastLooks.remove(look.id);
-        } else if (answer.isOperation() || look.failures >= MAX_FAILED_LAST_LOOKS) {
+        } else if (answer.isOperation() || look.useless >= MAX_USELESS_LAST_LOOKS) {
             lastLooks.remove(look.id);
             look.giveUp.run();
         } else {
-            int failures = look.failures + (answer instanceof GatewayResult.Throttled ? 0 : 1);
+            unanswered.add(look.id);
+            var next =
+                    new LastLook(look.id, look.failures + 1, look.useless + (answer.isAnswer() ? 1 : 0), look.giveUp);
             long pauseMs =
                     InFlightCall.pauseMs(look.failures + 2, dispatcher.loop().random());
-            dispatcher.leader().later(pauseMs, () -> queueLast(new LastLook(look.id, failures, look.giveUp)));
+            dispatcher.leader().later(pauseMs, () -> queueLast(next));
         }
     }
 

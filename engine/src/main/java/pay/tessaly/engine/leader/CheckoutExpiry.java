@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.gateway.WaitingShoppers;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
@@ -30,10 +31,15 @@ final class CheckoutExpiry {
 
     private static final int DEADLINES_A_STEP = 64;
     private static final int PARKINGS_A_STEP = 256;
-    private static final long MAX_BACKLOG_MS = 100;
+
+    /** Waking keeps this far ahead of the reads. */
+    private static final int MAX_UNREAD = 1000;
 
     /** Bounds the memory of holds that are awake only to be voided. */
-    private static final int MAX_EXPIRING = 1000;
+    private static final int MAX_UNVOIDED = 10_000;
+
+    /** Those whose void or last read the gateway keeps waiting hold nothing up, short of half the shard's open checkouts. */
+    private static final int MAX_ENDING = 50_000;
 
     private static final int MAX_VOIDS_A_TICK = 200;
 
@@ -43,6 +49,7 @@ final class CheckoutExpiry {
     private final WaitingShoppers shoppers;
     private final Predicate<String> mustWait;
     private final IntUnaryOperator takeSpareCalls;
+    private final BackgroundPace pace;
     private final Set<String> expired = new LinkedHashSet<>();
     private final Set<String> voiding = new HashSet<>();
 
@@ -70,14 +77,18 @@ final class CheckoutExpiry {
         this.shoppers = shoppers;
         this.mustWait = mustWait;
         this.takeSpareCalls = takeSpareCalls;
+        pace = new BackgroundPace(loop, leader);
     }
 
     void changed(Checkout checkout) {
+        shoppers.changed(checkout);
         if (checkout.isIdle() && hasExpired(checkout)) {
             fellDue(checkout);
-        } else if (checkout.isFinal() && !(expired.isEmpty() && voiding.isEmpty())) {
+        } else if (!(expired.isEmpty() && voiding.isEmpty())) {
             expired.remove(checkout.key());
-            voiding.remove(checkout.key());
+            if (checkout.isFinal()) {
+                voiding.remove(checkout.key());
+            }
         }
     }
 
@@ -87,9 +98,16 @@ final class CheckoutExpiry {
         if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
             expired.add(idle.key());
         } else if (challenge.hasExpired(loop.wallMs())) {
-            shoppers.lookLast(idle.key(), () -> expired.add(idle.key()));
+            shoppers.lookLast(idle.key(), () -> giveUp(idle.key()));
         } else {
             shoppers.lookAt(idle.key());
+        }
+    }
+
+    /** A shopper's void is owed within the minute, so it waits for nothing to be spare. */
+    private void giveUp(String id) {
+        if (isIdle(id) && !mustWait.test(id)) {
+            startVoid(id);
         }
     }
 
@@ -129,6 +147,9 @@ final class CheckoutExpiry {
 
     private void scanMemory() {
         for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
+            if (expired.contains(id)) {
+                continue;
+            }
             if (orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle()) {
                 fellDue(checkout);
             } else if (!mustWait.test(id)) {
@@ -147,10 +168,14 @@ final class CheckoutExpiry {
                 .limit(MAX_VOIDS_A_TICK)
                 .toList();
         for (String id : ready.subList(0, takeSpareCalls.applyAsInt(ready.size()))) {
-            expired.remove(id);
-            voiding.add(id);
-            expire(id);
+            startVoid(id);
         }
+    }
+
+    private void startVoid(String id) {
+        expired.remove(id);
+        voiding.add(id);
+        expire(id);
     }
 
     private void expire(String id) {
@@ -159,8 +184,10 @@ final class CheckoutExpiry {
 
     private void step() {
         boolean mayWake = orchestrator.parkedHolds().nextDueMs() <= loop.wallMs()
-                && expired.size() + voiding.size() + shoppers.dueCount() < MAX_EXPIRING;
-        stepping = (mayWake || !unparked.isEmpty()) && leader.backlogMs() <= MAX_BACKLOG_MS;
+                && shoppers.unreadCount() < MAX_UNREAD
+                && expired.size() < MAX_UNVOIDED
+                && voiding.size() + shoppers.unansweredCount() < MAX_ENDING;
+        stepping = (mayWake || !unparked.isEmpty()) && pace.takeStep();
         if (!stepping) {
             return;
         }

@@ -124,7 +124,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
             case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit(String id, Order order)) ->
-                orchestrator.find(id) != null ? screenSubmit(id, order, logged) : admission.checkout(order);
+                orchestrator.find(id) != null ? screenSubmit(id, order, logged) : admission.checkout(id, order);
             case CheckoutCommand.RefundAll asked -> screenFullRefund(asked);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusal(Saga.key(refund.checkout(), refund.id()));
@@ -153,7 +153,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 ? checkout.order().legCount()
                 : 1;
-        return paused != null ? paused : admission.transfers(legs);
+        return paused != null ? paused : admission.refunds(asked.checkout(), legs);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
@@ -168,9 +168,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
             expiry.beforeCapture(id);
-            return admission.capture(checkout.order());
+            return admission.capture(id, checkout.order());
         }
-        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel() : null;
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(id) : null;
     }
 
     /** A repeat gets through, and so does a cancel that leaves the hold in place. */
@@ -183,9 +183,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         }
         if (captures) {
             expiry.beforeCapture(id);
-            return admission.captureLeg();
+            return admission.captureLeg(id);
         }
-        return checkout.waitingLegs().size() == 1 ? admission.cancel() : null;
+        return checkout.waitingLegs().size() == 1 ? admission.cancel(id) : null;
     }
 
     /** The leader searches for the id, so that the other replicas needn't. */
@@ -194,7 +194,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             return completions.isUnconfirmed(id) ? EarlyCompletions.UNCONFIRMED : null;
         }
         Answer paused = refusalIfPaused(id);
-        Answer refusal = paused != null ? paused : admission.checkout(order);
+        Answer refusal = paused != null ? paused : admission.checkout(id, order);
         if (refusal == null && starting.add(id)) {
             CheckoutCommand.Submit.markProvedNew(logged);
             steps.admitted(id);
@@ -304,6 +304,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     public void end() {
         super.end();
         relay.end();
+        shoppers.end();
         completions.end();
         stopMeasuring.run();
     }

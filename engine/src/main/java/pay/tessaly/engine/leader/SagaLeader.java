@@ -52,8 +52,8 @@ public abstract class SagaLeader implements LeaderRole {
                 leader,
                 context.archive(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
-        admission =
-                new ShardAdmission(reactor.loop(), leader, context.scheduler().capacity(), this::capReached);
+        admission = new ShardAdmission(
+                reactor.loop(), leader, context.scheduler().capacity(), context.scheduler()::placeOf, this::capReached);
         commits = context.scheduler().meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, this::findEarly);
         dispatcher = new CallDispatcher(
@@ -111,7 +111,11 @@ public abstract class SagaLeader implements LeaderRole {
             return null;
         }
         Answer paused = refusalIfPaused(key);
-        return paused != null ? paused : admission.transfer();
+        return paused != null
+                ? paused
+                : context.shard().kind().equals(ShardKinds.CHECKOUT)
+                        ? admission.refunds(Saga.ownerOf(key), 1)
+                        : admission.payout(Saga.ownerOf(key));
     }
 
     @Nullable

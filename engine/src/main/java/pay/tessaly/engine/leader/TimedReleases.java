@@ -2,6 +2,7 @@ package pay.tessaly.engine.leader;
 
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -15,17 +16,18 @@ import pay.tessaly.money.pending.PendingFunds;
 final class TimedReleases {
     private static final long STEP_EVERY_MS = 10;
     private static final int LEGS_A_STEP = 64;
-    private static final long MAX_BACKLOG_MS = 100;
 
     private final Reactor reactor;
     private final Leader leader;
     private final PendingFunds pending;
+    private final BackgroundPace pace;
     private boolean stepping;
 
     TimedReleases(Reactor reactor, Leader leader, PendingFunds pending) {
         this.reactor = reactor;
         this.leader = leader;
         this.pending = pending;
+        pace = new BackgroundPace(reactor.loop(), leader);
     }
 
     void tick() {
@@ -37,8 +39,8 @@ final class TimedReleases {
     private void step() {
         stepping = pending.nextDueMs() <= reactor.loop().wallMs()
                 && leader.holdsLease()
-                && leader.backlogMs() <= MAX_BACKLOG_MS
-                && !isStandingBy();
+                && !isStandingBy()
+                && pace.takeStep();
         if (stepping) {
             leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
             leader.later(STEP_EVERY_MS, this::step);

@@ -11,6 +11,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.ShardFeed;
@@ -39,6 +40,7 @@ final class DoubtedCheckouts {
 
     private final Reactor reactor;
     private final Leader leader;
+    private final BackgroundPace pace;
     private final Orchestrator shard;
     private final ShardFeed feed;
     private final Searches searches;
@@ -71,6 +73,7 @@ final class DoubtedCheckouts {
             Consumer<GatewayCall> takeOver) {
         this.reactor = reactor;
         this.leader = leader;
+        pace = new BackgroundPace(reactor.loop(), leader);
         this.shard = shard;
         this.feed = feed;
         this.searches = searches;
@@ -169,10 +172,7 @@ final class DoubtedCheckouts {
     }
 
     private void readSome() {
-        while (reads < MAX_READS
-                && !unread.isEmpty()
-                && isRecordWhole()
-                && leader.backlogMs() <= StateMachineExtension.YIELD_AT_BACKLOG_MS) {
+        while (reads < MAX_READS && !unread.isEmpty() && isRecordWhole() && pace.takeStep()) {
             String id = unread.remove();
             if (shard.find(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;

@@ -9,6 +9,7 @@ import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.money.saga.Ownership;
 
 /** A child's leader, taking its split from one step to the next. It has one call out at a time. */
@@ -19,13 +20,13 @@ final class Filler {
     private static final long PAUSE_MS = 5;
 
     private static final long RETRY_MS = 500;
-    private static final long MAX_BACKLOG_MS = 100;
 
     private final SplittableShard machine;
     private final Ownership ownership;
     private final Router router;
     private final Leader leader;
     private final Split split;
+    private final BackgroundPace pace;
     private long fetchedUpTo;
     private boolean hasFetchedAll;
     private boolean isWaiting;
@@ -37,6 +38,7 @@ final class Filler {
         this.split = split;
         ownership = machine.ownership();
         router = machine.reactor.router();
+        pace = new BackgroundPace(machine.reactor.loop(), leader);
         fetchedUpTo = machine.copiedUpTo();
     }
 
@@ -46,7 +48,7 @@ final class Filler {
         }
         if (!ownership.isFilling()) {
             announce();
-        } else if (!hasFetchedAll && leader.backlogMs() <= MAX_BACKLOG_MS && hasRoom()) {
+        } else if (!hasFetchedAll && hasRoom() && pace.takeStep()) {
             router.read(
                     split.parent(),
                     new HistoryPiece.Query(split.child(), split.slice(), fetchedUpTo),

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes with more to send than the gateway takes, at sizes that the simulation can't reach. As in the product, a
@@ -94,6 +96,19 @@ class AdaptiveRateLimitTest {
             refused += run(3 * capacity, capacity, 0, 200).refusedShare() / 30;
         }
         assertThat(refused).isLessThan(mostRefused);
+    }
+
+    @Test
+    @ExpectedToFail(value = "small-gateway-stays-refused", withExceptions = AssertionError.class)
+    void theRateFollowsASmallCapacityThoughNothingComesBack() {
+        refusedComeBack = false;
+        atASmallGatewayNodesSeldomTakeEachOthersExcessForStrays(3, 100, 0.1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "small-gateway-stays-refused", withExceptions = AssertionError.class)
+    void twelveNodesShareASmallGateway() {
+        atASmallGatewayNodesSeldomTakeEachOthersExcessForStrays(12, 100, 0.2);
     }
 
     @ParameterizedTest

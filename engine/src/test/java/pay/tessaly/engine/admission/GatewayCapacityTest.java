@@ -19,7 +19,7 @@ class GatewayCapacityTest {
         CallCounts counts = new CallCounts();
         for (int i = 0; i < calls; i++) {
             counts.opened(priority);
-            counts.moved(priority, State.ACTIVE, state);
+            counts.moved(new Service(0, priority), State.ACTIVE, state);
         }
         capacity.report(counts, loop.nowMs);
     }
@@ -32,12 +32,12 @@ class GatewayCapacityTest {
     }
 
     private @Nullable String ask(Priority priority) {
-        return capacity.admit(priority, 1, TIMEOUT_MS, loop.nowMs);
+        return capacity.admit(priority, 0, 1, TIMEOUT_MS, loop.nowMs);
     }
 
     private int capturesTaken(long timeoutMs) {
         int taken = 0;
-        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
+        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 0, 1, timeoutMs, loop.nowMs) == null) {
             taken++;
         }
         return taken;
@@ -61,8 +61,8 @@ class GatewayCapacityTest {
     @Test
     void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts() {
         limitTo100();
-        assertThat(capacity.takeSpare(1000, 0)).isEqualTo(50);
-        assertThat(capacity.takeSpare(1000, 0)).isZero();
+        assertThat(capacity.takeSpare(Priority.PAYOUT, 1000, 0)).isEqualTo(50);
+        assertThat(capacity.takeSpare(Priority.PAYOUT, 1000, 0)).isZero();
         assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
         for (int i = 0; i < 150; i++) {
             assertThat(ask(Priority.AUTHORIZATION)).isNull();
@@ -79,7 +79,7 @@ class GatewayCapacityTest {
         CallQueue queue = new CallQueue();
         queue.add(Priority.PAYOUT_POLL, 0, loop, () -> sent.add("payout's poll"));
         queue.add(Priority.POLL, 0, loop, () -> sent.add("poll"));
-        queue.add(Priority.TRANSFER, 0, loop, () -> sent.add("payout"));
+        queue.add(Priority.PAYOUT, 0, loop, () -> sent.add("payout"));
         queue.add(Priority.AUTHORIZATION, 0, loop, () -> sent.add("authorization"));
         queue.add(Priority.CAPTURE, 1000, loop, () -> sent.add("capture"));
         queue.add(Priority.CAPTURE, 6000, loop, () -> sent.add("late capture"));
@@ -91,11 +91,20 @@ class GatewayCapacityTest {
 
     @Test
     void payoutsThatAreUnansweredOrPendingStopNoCheckout() {
-        open(5000, Priority.TRANSFER, State.OVERDUE);
-        open(130_000, Priority.TRANSFER, State.WAITING);
-        assertThat(ask(Priority.TRANSFER)).isNotNull();
-        assertThat(capacity.takeSpare(1, 0)).isZero();
+        open(5000, Priority.PAYOUT, State.OVERDUE);
+        open(130_000, Priority.PAYOUT, State.WAITING);
+        assertThat(ask(Priority.PAYOUT)).isNotNull();
+        assertThat(capacity.takeSpare(Priority.PAYOUT, 1, 0)).isZero();
         assertThat(ask(Priority.AUTHORIZATION)).isNull();
+    }
+
+    @Test
+    void norDoTheyStopRefundsCapturesOrVoids() {
+        open(5000, Priority.PAYOUT, State.OVERDUE);
+        open(130_000, Priority.PAYOUT, State.WAITING);
+        assertThat(ask(Priority.REFUND)).isNull();
+        assertThat(ask(Priority.CAPTURE)).isNull();
+        assertThat(capacity.takeSpare(Priority.VOID, 1, 0)).isOne();
     }
 
     @Test

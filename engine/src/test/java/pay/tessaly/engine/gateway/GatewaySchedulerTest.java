@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -57,14 +59,28 @@ class GatewaySchedulerTest {
         }
     }
 
-    /** A reactor that has settled nothing yet, and whose thousand calls all got this status. */
-    private static @Nullable String whyFullAfter(int status) {
-        var loop = new SteppedLoop();
-        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
+    private final SteppedLoop loop = new SteppedLoop();
+    private final GatewayCapacity capacity = new GatewayCapacity(0);
+
+    private static HttpGateway.Endpoint answering(int status) {
+        return (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
+    }
+
+    private @Nullable String whyFullAfter(int status) {
+        startCalls(List.of(answering(status)));
+        return whyFullAt(0);
+    }
+
+    private @Nullable String whyFullAt(int place) {
+        return capacity.admit(Priority.AUTHORIZATION, place, 2, 900_000, loop.nowMs);
+    }
+
+    /** A thousand, on a reactor that has settled nothing yet. */
+    private void startCalls(List<HttpGateway.Endpoint> endpoints) {
         var timeouts = new CallTimeouts(loop);
-        var capacity = new GatewayCapacity(0);
-        var gateway = new HttpGateway(List.of(endpoint), "key", new References("test"), timeouts);
-        var scheduler = new GatewayScheduler(loop, gateway, capacity, timeouts, () -> 86_400_000, new Meters(loop));
+        var gateway = new HttpGateway(endpoints, "key", new References("test"), timeouts);
+        var scheduler = new GatewayScheduler(
+                loop, gateway, endpoints.size(), capacity, timeouts, () -> 86_400_000, new Meters(loop));
         var dispatcher = new CallDispatcher(
                 scheduler,
                 new ShardFeed(new References("test")),
@@ -79,7 +95,18 @@ class GatewaySchedulerTest {
                     new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
         }
         loop.runTimers();
-        return capacity.admit(Priority.AUTHORIZATION, 2, 900_000, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 503})
+    void oneGatewayThatIsDownStopsOnlyItsOwnCheckouts(int status) {
+        startCalls(List.of(answering(status), answering(409)));
+        for (loop.nowMs = 0; loop.nowMs < 8000; loop.nowMs += 100) {
+            loop.runTimers();
+        }
+        assertThat(whyFullAt(0)).contains("isn't answering");
+        assertThat(whyFullAt(1)).isNull();
+        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
     }
 
     @Test

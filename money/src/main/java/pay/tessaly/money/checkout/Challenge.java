@@ -3,6 +3,7 @@ package pay.tessaly.money.checkout;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
 /**
  * What an authorization waits for its shopper to do.
@@ -12,14 +13,28 @@ import pay.tessaly.base.Encoder;
  */
 public record Challenge(String operation, String url, long expiresAtMs, long dueMs) implements Encodable {
     /** A pass may bring neither a callback nor a client's call, and its checkout must still end within a minute. */
-    private static final long LOOK_EVERY_MS = 30_000;
+    public static final long LOOK_EVERY_MS = 30_000;
 
-    static Challenge begin(String operation, String url, int timeoutS, long nowMs) {
-        return new Challenge(operation, url, nowMs + timeoutS * 1000L, nowMs).lookedAt(nowMs);
+    /**
+     * How long before the deadline it is read too. An adapter may not say when a shopper passed, and none says when one failed, so
+     * only a read before the deadline shows that it was in time. The first is for a queue that makes the second late.
+     */
+    private static final long[] LAST_LOOKS_MS = {5000, 1000};
+
+    static Challenge begin(String operation, String url, int timeoutS, Context context) {
+        return new Challenge(operation, url, context.nowMs() + timeoutS * 1000L, 0).lookedAt(context);
     }
 
-    Challenge lookedAt(long nowMs) {
-        return new Challenge(operation, url, expiresAtMs, Math.min(expiresAtMs, nowMs + LOOK_EVERY_MS));
+    Challenge lookedAt(Context context) {
+        long nextMs = Math.min(expiresAtMs, context.nowMs() + LOOK_EVERY_MS);
+        if (context.level().atLeast(FeatureLevel.V0_4)) {
+            for (long beforeMs : LAST_LOOKS_MS) {
+                if (expiresAtMs - beforeMs > context.nowMs()) {
+                    nextMs = Math.min(nextMs, expiresAtMs - beforeMs);
+                }
+            }
+        }
+        return new Challenge(operation, url, expiresAtMs, nextMs);
     }
 
     public boolean hasExpired(long nowMs) {

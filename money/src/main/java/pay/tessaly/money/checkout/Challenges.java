@@ -41,8 +41,7 @@ public final class Challenges {
         }
         Step authorization = checkout.steps().authorization();
         if (authorization.isOpen() && authorization.attempt() == asked.ref().attempt()) {
-            checkout.await(
-                    Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context.nowMs()), context);
+            checkout.await(Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context), context);
             context.effects().settled(asked.ref());
             save(checkout, checkout.awaitsShopper(), "requires_action", context);
         }

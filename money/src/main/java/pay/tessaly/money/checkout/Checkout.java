@@ -137,7 +137,7 @@ public final class Checkout implements Saga {
     /** Its shopper wasn't done, or the gateway couldn't be asked. However late this is applied, it gives nothing up. */
     Verdict lookLater(Context context) {
         if (steps.challenge != null && context.nowMs() >= dueMs()) {
-            steps.challenge = steps.challenge.lookedAt(context.nowMs());
+            steps.challenge = steps.challenge.lookedAt(context);
         }
         return Verdict.OK;
     }

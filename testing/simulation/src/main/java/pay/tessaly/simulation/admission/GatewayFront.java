@@ -48,8 +48,9 @@ final class GatewayFront {
         bankIsSlow = pending;
     }
 
-    private @Nullable Response answer(Request request) {
-        if (request.target().startsWith("/v1/settlements")) {
+    @Nullable
+    Response answer(Request request) {
+        if (request.target().startsWith("/v1/settlements") || request.target().startsWith("/challenges/")) {
             return null;
         }
         calls++;

@@ -33,6 +33,10 @@ public final class ChallengedShoppers implements Scenario {
         final List<Reply> sightings = new ArrayList<>();
         boolean canceled;
         boolean failed;
+
+        /** Whether its pass has an event. */
+        boolean authenticated;
+
         long expiresMs = Long.MAX_VALUE;
         long passedMs = Long.MAX_VALUE;
 
@@ -208,6 +212,7 @@ public final class ChallengedShoppers implements Scenario {
             List<String> own = events.stream()
                     .filter(event -> event.matches("checkout\\.\\w+ " + visit.id))
                     .toList();
+            visit.authenticated = own.contains("checkout.authenticated " + visit.id);
             Violation.unless(
                     String.join(",", own)
                             .matches(
@@ -245,7 +250,7 @@ public final class ChallengedShoppers implements Scenario {
             case "canceled" -> visit.canceled;
             case "authorization_declined" -> visit.failed || visit.page == null;
             case "timed_out" ->
-                ending.number("timeout_s") < 900
+                hasUsedUpItsTimeout(visit, ending)
                         || (ending.body().at("/three_d_secure/timeout_s").asInt() < 600
                                 && visit.passedMs >= visit.expiresMs - SKEW_MS);
             default -> !late;
@@ -259,6 +264,16 @@ public final class ChallengedShoppers implements Scenario {
                                         : late ? "passed late, " : "passed, ")
                         + outcome,
                 1);
+    }
+
+    /** Its {@code timeout_s} runs until its challenge, and again from a pass that has counted. */
+    private boolean hasUsedUpItsTimeout(Visit visit, Reply ending) {
+        long timeoutMs = 1000 * ending.number("timeout_s");
+        long endedMs = Instant.parse(ending.text("finished_at")).toEpochMilli();
+        if (visit.page == null) {
+            return endedMs >= Instant.parse(ending.text("created_at")).toEpochMilli() + timeoutMs;
+        }
+        return visit.authenticated && endedMs - timeoutMs >= visit.passedMs - SKEW_MS;
     }
 
     private static long count(List<OperationRecord> operations, OperationType type) {

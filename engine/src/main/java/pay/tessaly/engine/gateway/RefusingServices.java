@@ -1,0 +1,98 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.admission.Service;
+
+/**
+ * Tells a {@link Service} that is down from a gateway that is at its rate limit, for one reactor. Both answer 429 or 503, but the
+ * second also takes calls. So refusals speak of the rate only once their service takes a call again, and while it takes none,
+ * its refused calls wait here, where they use up no turns of the others.
+ */
+final class RefusingServices {
+    private static final int DOWN_AFTER_REFUSALS = 8;
+    private static final long DOWN_AFTER_MS = 2000;
+    private static final long PROBE_EVERY_MS = 500;
+
+    /** Each call that waits is tried in about a minute, in case it is only the others that are refused. */
+    private static final int PROBES_FOR_ALL = 120;
+
+    /** The refusals since a service last took a call. */
+    private static final class Streak {
+        final long sinceMs;
+        final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
+        int refusals;
+        boolean isDown;
+        boolean isProbing;
+
+        Streak(long sinceMs) {
+            this.sinceMs = sinceMs;
+        }
+    }
+
+    private final Loop loop;
+    private final Consumer<InFlightCall> release;
+    private final Map<Service, Streak> streaks = new HashMap<>();
+
+    RefusingServices(Loop loop, Consumer<InFlightCall> release) {
+        this.loop = loop;
+        this.release = release;
+    }
+
+    boolean isEmpty() {
+        return streaks.isEmpty();
+    }
+
+    /** Returns whether the service is down. */
+    boolean refused(Service service) {
+        Streak streak = streaks.computeIfAbsent(service, _ -> new Streak(loop.nowMs()));
+        streak.isDown = ++streak.refusals >= DOWN_AFTER_REFUSALS && loop.nowMs() - streak.sinceMs >= DOWN_AFTER_MS;
+        return streak.isDown;
+    }
+
+    /** Returns how many refusals this shows to have been for the rate. */
+    int took(Service service) {
+        Streak streak = streaks.remove(service);
+        if (streak == null) {
+            return 0;
+        }
+        release(streak, streak.waiting.size());
+        return streak.isDown ? 0 : streak.refusals;
+    }
+
+    /** Keeps a call that was refused, if its service is down. Returns whether it did. */
+    boolean holdBack(Service service, InFlightCall refused) {
+        Streak streak = streaks.get(service);
+        if (streak == null || !streak.isDown) {
+            return false;
+        }
+        streak.waiting.add(refused);
+        if (!streak.isProbing) {
+            probeSoon(streak);
+        }
+        return true;
+    }
+
+    private void probeSoon(Streak streak) {
+        streak.isProbing = !streak.waiting.isEmpty();
+        if (streak.isProbing) {
+            loop.schedule(PROBE_EVERY_MS, () -> {
+                release(streak, 1 + streak.waiting.size() / PROBES_FOR_ALL);
+                probeSoon(streak);
+            });
+        }
+    }
+
+    private void release(Streak streak, int calls) {
+        for (int left = calls; left > 0 && !streak.waiting.isEmpty(); ) {
+            InFlightCall next = streak.waiting.remove();
+            if (!next.isOver()) {
+                left--;
+                release.accept(next);
+            }
+        }
+    }
+}

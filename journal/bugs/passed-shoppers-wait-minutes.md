@@ -1,0 +1,15 @@
+# passed-shoppers-wait-minutes
+
+**Fixed once the gateway has shown its limit.** **Found by** a model-run test of the sagas.
+
+**How it showed.** At a gateway of 200 calls a second, a sale's shoppers were all challenged and passed 40 s later. Their captures then took minutes.
+
+**Cause.** A waiting shopper has no open call, so admission spent the whole rate on authorizations.
+
+**Fix.** Each leader counts its waiting shoppers in the node's `Crowd`. An order that allows a challenge is refused while their calls would take over 30 s at the known rate, or half its `timeout_s`. Other orders aren't refused for them. The first version refused every new shopper, and `waiting-crowd` failed: a crowd that had walked away shut 3-D Secure for an hour. So new shoppers keep 5% of the rate.
+
+**Cost.** At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
+
+**What is left.** A gateway that has refused nothing has shown no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
+
+**Tests.** `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -1,0 +1,177 @@
+package pay.tessaly.simulation.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A shopper's checkout ends rightly and within the minute, however busy the gateway or slow the commits. */
+class ShopperDeadlinesTest extends ShopWorld {
+    @Test
+    void deadlinesFireWhileEveryCommitIsSlow() {
+        world.wires().setDistance((_, _) -> 90);
+        shop.sell(100, 5000);
+        String payableAt =
+                Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + 10_000).toString();
+        world.client()
+                .await(
+                        "PUT",
+                        "/v1/checkouts/deferred",
+                        Shop.order(7, 1, "").replace("1000", "1000, \"payable_at\": \"" + payableAt + '"'));
+        challenge("gone", 10);
+        press(challenge("timely", 600), "pass");
+        List<String> seen = new ArrayList<>();
+        time.afterMs(40_000, () -> {
+            for (String id : List.of("gone", "timely")) {
+                world.client().insist("GET", "/v1/checkouts/" + id, "", reply -> seen.add(reply.text("status")));
+            }
+            world.client()
+                    .insist(
+                            "GET",
+                            "/v1/sellers/s7/pending-funds",
+                            "",
+                            reply -> seen.addAll(reply.body().findValuesAsString("status")));
+        });
+        shop.sell(200, 45_000);
+
+        assertThat(seen).containsExactlyInAnyOrder("compensated", "completed");
+    }
+
+    @Test
+    void challengesAndHoldsEndWhileASaleFillsTheGateway() {
+        ageHolds(20);
+        front.limit(100);
+        List<Reply> waiting = challengeMany(200, 25);
+        List<Reply> patient =
+                shop.runJob(100, i -> new Shop.Call("PUT", "/v1/checkouts/p" + i + "?wait=9", challenged(1, 600)));
+        patient.forEach(each -> press(each, "pass"));
+        List<String> seen = new ArrayList<>();
+        time.afterMs(58_000, () -> {
+            waiting.forEach(each -> read(each.text("id"), seen));
+            patient.forEach(each -> read(each.text("id"), seen));
+            read("h19", seen);
+        });
+        assertThat(shop.sell(150, 60_000).acceptedShare()).isBetween(0.1, 0.5);
+
+        assertThat(seen).hasSize(301).containsOnly("w compensated", "p completed", "h compensated");
+    }
+
+    private void read(String id, List<String> into) {
+        world.client()
+                .insist("GET", "/v1/checkouts/" + id, "", reply -> into.add(id.charAt(0) + " " + reply.text("status")));
+    }
+
+    @Test
+    void onlyAsManyShoppersAreTakenAsCanAllPassAtOnce() {
+        front.limit(100);
+        List<Reply> waiting = new ArrayList<>();
+        for (int i = 0; i < 3000; i++) {
+            String path = "/v1/checkouts/w" + i + "?wait=30";
+            time.afterMs(
+                    6L * i,
+                    () -> world.client().call("PUT", path, challenged(4, 600), reply -> {
+                        if (reply.isSuccess()) {
+                            waiting.add(reply);
+                        }
+                    }));
+        }
+        time.passMs(28_000);
+        assertThat(waiting).hasSizeGreaterThan(300);
+        waiting.forEach(each -> press(each, "pass"));
+        time.passMs(60_000);
+
+        assertThat(waiting).extracting(each -> ending(each.text("id"))).containsOnly("completed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "passed-shoppers-wait-minutes", withExceptions = AssertionError.class)
+    void aCrowdFromBeforeTheLimitShowedEndsInTime() {
+        List<Reply> waiting = challengeMany(1000, 600);
+        front.limit(20);
+        waiting.forEach(each -> press(each, "pass"));
+        time.passMs(60_000);
+
+        assertThat(waiting).extracting(each -> ending(each.text("id"))).containsOnly("completed");
+    }
+
+    @Test
+    void aPassCountsHoweverLongItsReadsFail() {
+        press(challenge("order", 20), "pass");
+        answer(request -> request.target().startsWith("/v1/operations/"), 502);
+        time.passMs(150_000);
+        answer(_ -> false, 502);
+        time.passMs(10_000);
+
+        assertThat(ending("order")).isEqualTo("completed");
+    }
+
+    @Test
+    void aChallengeThatTheGatewayDisownsStillEnds() {
+        challenge("order", 5);
+        answer(request -> request.target().startsWith("/v1/operations/"), 404);
+        time.passMs(90_000);
+
+        assertThat(ending("order")).isEqualTo("compensated timed_out");
+    }
+
+    private String endingAfter(String button, long beforeDeadlineMs) {
+        List<Request> requests = new ArrayList<>();
+        world.gateway().onCall((_, request) -> requests.add(request));
+        Reply waiting = challenge("order", 20);
+        long expiresMs = Instant.parse(waiting.body().at("/action/expires_at").asString())
+                .toEpochMilli();
+        time.passMs(expiresMs - beforeDeadlineMs - Timeline.EPOCH_MS - time.nowMs());
+        press(waiting, button);
+        if (button.equals("pass")) {
+            hidePassedAt(
+                    requests.stream()
+                            .filter(each -> each.method().equals("POST"))
+                            .findFirst()
+                            .orElseThrow(),
+                    waiting);
+        }
+        time.passMs(10_000);
+        return ending("order");
+    }
+
+    private void hidePassedAt(Request authorization, Reply waiting) {
+        String id = waiting.body().at("/action/url").asString().replaceFirst(".*/", "");
+        String passed = ((ObjectNode) new JsonMapper().readTree(authorization.body()))
+                .put("id", id)
+                .put("type", "authorization")
+                .put("status", "succeeded")
+                .toString();
+        world.gateway()
+                .intercept(request -> request.target().equals("/v1/operations/" + id)
+                        ? new Response(200, Headers.JSON, passed.getBytes(UTF_8))
+                        : null);
+    }
+
+    @Test
+    void anUnreportedPassCountsAtAnAdapterThatDoesNotDateIt() {
+        assertThat(endingAfter("pass", 1500)).isEqualTo("completed");
+    }
+
+    @Test
+    void anUnreportedFailureBeforeTheDeadlineIsADecline() {
+        assertThat(endingAfter("fail", 1500)).isEqualTo("compensated authorization_declined");
+    }
+
+    /** It looks just like one that is a moment late, which must not be charged. */
+    @Test
+    @ExpectedToFail(value = "timely-3ds-pass-is-timed-out", withExceptions = AssertionError.class)
+    void anUnreportedAndUndatedPassCountsInTheLastSecond() {
+        assertThat(endingAfter("pass", 150)).isEqualTo("completed");
+    }
+}

@@ -1,0 +1,129 @@
+package pay.tessaly.simulation.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.simulation.world.Reply;
+
+/** Payments that can't move take nothing from those that can. */
+class StuckPaymentsTest extends ShopWorld {
+    private void expectDeadlinesToWork() {
+        press(challenge("timely", 600), "pass");
+        challenge("gone", 5);
+        time.passMs(45_000);
+
+        assertThat(ending("timely")).isEqualTo("completed");
+        assertThat(ending("gone")).isEqualTo("compensated timed_out");
+    }
+
+    private void keepVoidsRunning(String ofIds) {
+        answer(
+                request ->
+                        String.valueOf(request.headers().get("idempotency-key")).contains(":v:" + ofIds),
+                409);
+    }
+
+    @Test
+    void voidsThatDoNotEndStopNoDeadline() {
+        keepVoidsRunning("w");
+        challengeMany(1100, 5);
+        time.passMs(45_000);
+        assertThat(ending("w0")).startsWith("compensating");
+
+        expectDeadlinesToWork();
+    }
+
+    @Test
+    void lastReadsThatFailStopNoDeadline() {
+        List<String> reads = challengeMany(1100, 20).stream()
+                .map(waiting -> waiting.body().at("/action/url").asString().replaceFirst(".*/", "/v1/operations/"))
+                .toList();
+        answer(request -> reads.contains(request.target()), 502);
+        time.passMs(25_000);
+
+        expectDeadlinesToWork();
+    }
+
+    @Test
+    void declinedReversalsStopNoTimeoutOrExpiry() {
+        ageHolds(1);
+        weather("\"decline_refund\": 1");
+        String order = Shop.order(0, 2, "").replace("\"tok\"", "\"tok_decline_second_capture\"");
+        shop.runJob(400, i -> new Shop.Call("PUT", "/v1/checkouts/closed" + i, order));
+        time.passMs(20_000);
+        assertThat(ending("closed0")).startsWith("compensating");
+
+        expectDeadlinesToWork();
+        assertThat(ending("h0")).startsWith("compensated");
+        assertThat(refund("timely").isSuccess()).isTrue();
+    }
+
+    private Reply refund(String checkout) {
+        return world.client()
+                .await(
+                        "PUT",
+                        "/v1/checkouts/" + checkout + "/refunds/r?wait=9",
+                        "{\"seller\": \"s0\", \"amount\": 10}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {503, 502})
+    void anOutageOfPayoutsStopsNothingElse(int status) {
+        shop.creditSellers(600);
+        answer(request -> request.target().equals("/v1/payouts"), status);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+        shop.expectAccepted(0.99, 20, 90_000, "while payouts are down");
+        assertThat(refund("c0").text("status")).isEqualTo("succeeded");
+        assertThat(world.client()
+                        .await("PUT", "/v1/checkouts/next?wait=2", Shop.order(0, 1, ""))
+                        .text("status"))
+                .isEqualTo("completed");
+
+        answer(_ -> false, status);
+        time.passMs(60_000);
+        shop.expectAllCompleted();
+        assertThat(world.client().get("/v1/payout-runs/daily").path("status").asString())
+                .isEqualTo("completed");
+    }
+
+    @Test
+    void anOutageOfRefundsStopsNoCheckout() {
+        shop.sell(100, 3000);
+        time.passMs(2000);
+        answer(request -> request.target().equals("/v1/refunds"), 503);
+        List<Reply> refunds = shop.startJob(
+                300,
+                20,
+                i -> new Shop.Call(
+                        "PUT", "/v1/checkouts/c" + i + "/refunds/r", "{\"seller\": \"s0\", \"amount\": 10}"));
+        shop.expectAccepted(0.99, 20, 60_000, "while refunds are down");
+        assertThat(refunds).hasSize(300);
+
+        answer(_ -> false, 503);
+        time.passMs(20_000);
+        shop.expectAll(300, i -> "/v1/checkouts/c" + i + "/refunds/r", "succeeded");
+    }
+
+    @Test
+    void holdsThatWaitForTheirVoidsStopNoDeadline() {
+        expireHoldsAtASmallGateway(3000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "expired-holds-delay-challenges", withExceptions = AssertionError.class)
+    void overTenThousandHoldsThatWaitForTheirVoidsStopNoDeadline() {
+        expireHoldsAtASmallGateway(12_000);
+    }
+
+    private void expireHoldsAtASmallGateway(int holds) {
+        ageHolds(holds);
+        front.limit(20);
+        time.passMs(50_000);
+
+        expectDeadlinesToWork();
+    }
+}
