@@ -24,7 +24,7 @@ Each read costs a share of a `WakeDue`, one command and one more parked record, 
 `waiting-crowd` has 2,000 shoppers wait at a gateway that takes 50 calls a second. Reading them all would need 67. In 8 seeds every one of the checkouts beside them, 15 a second for 70 s, was accepted.
 
 The first version skipped reads only while the rate limit was on. But polls stayed capped for 200 s after the last refusal, so a thousand reads could queue, ahead of the polls of
-pending captures and of every deadline behind them. Now a leader queues 16 at most, at the lowest priority, and the rest miss their turn after a second.
+pending captures and of every deadline behind them. For [a crowd too large to read](bugs/unreported-pass-is-found-late.md), a leader now queues 16 at most, at the lowest priority, and the rest miss their turn after a second.
 
 That scenario first expected unreported passes to be found within a minute once the limit had been gone for 60 s, and 3 of 4 seeds failed. The check was then moved to before the limit, which was wrong: the
 fault was the cap's. The check is back, where it failed 4 of 4 seeds, and the cap now doubles every 4 s once the limit is lifted. The scenario also has a shopper pass
