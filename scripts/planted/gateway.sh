@@ -32,7 +32,7 @@ plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
-plant trust-search-lag broken-bounds gateway/CallSafety 'else if (needsLongProof())' 'else if (false)' 'mayHaveRun() && !failedByOperator' false
+plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof())' 'else if (false)'
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
@@ -40,7 +40,7 @@ plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.suc
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole broken-bounds gateway/InFlightCall 'spoiled && longProofs.isWholeReversal(ref())' spoiled
+plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'spoiled && longProofs.isWholeReversal(ref())' spoiled
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
 plant forget-never-sent early-resend gateway/CallSafety '&= note.copies() == Copies.MAY_HAVE_RUN' '&= true'
