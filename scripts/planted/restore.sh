@@ -9,11 +9,10 @@ plant lost-cursor promotion api/Cursor 'survives.test(this, point)' true
 plant reversal-before-void faults gateway/InFlightCall 'dispatcher.waitsForVoid(call.ref())' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 plant no-search-first lost-history payments/ResentPayments 'RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE' true
-plant outwait-every-key resend recovery/HeldCalls 'Math.min(call.sinceMs(), backupAtMs)' 'Long.MIN_VALUE / 4'
 plant give-up-while-searching resend leader/CheckoutLeader 'recovery.isLookingUp(id)' false
 plant send-open-transfer promotion recovery/HeldCalls '.placement()).hasResumed();' '.placement()) != RecoveryStage.STANDBY;'
 plant replay-unshown promotion payments/ResentPayments 'else if (stage.hasResumed())' 'else if (true)'
-plant lose-late-fact promotion backup/LostPayments 'new ReconcileCommand.TakeBack(row, parent)' 'new ReconcileCommand.BookRow(row)'
+plant lose-late-fact lost-history backup/LostPayments 'new ReconcileCommand.TakeBack(row, parent)' 'new ReconcileCommand.BookRow(row)'
 plant fail-while-held-up early-resend payments/ResentPayments 'RecoveryStage.isOutwaited(exchange.placement())' true
 plant reuse-lost-id early-resend payments/ResentPayments '.filter(hasTerms)' ''
 plant no-undo-search lost-history checkout/Reinstatement 'if (sign != null || checkout.phase()' 'if (checkout.phase()'

@@ -19,7 +19,7 @@ public final class RestoredChallenges extends RestoreScenario {
     public RestoredChallenges(World world) {
         super(world);
         world.gateway().setWeather(Weather.INSTANT);
-        for (String id : List.of("charged", "shipped", "late", "gone")) {
+        for (String id : List.of("charged", "shipped", "late", "gone", "canceled")) {
             String order = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok_3ds", "capture": "%s",
              "three_d_secure": {"return_url": "shop://back"}, "legs": [{"seller": "a", "amount": 5}]}""".formatted(id.equals("shipped") ? "manual" : "automatic");
@@ -38,6 +38,7 @@ public final class RestoredChallenges extends RestoreScenario {
         expect("charged", "completed");
         expect("shipped", "completed");
 
+        world.client().await("POST", "/v1/checkouts/canceled/cancel?wait=5", "");
         world.machines().forEach(Machine::kill);
         world.time().passMs(3_600_000);
         pass("late");
@@ -49,6 +50,9 @@ public final class RestoredChallenges extends RestoreScenario {
         steps.resume("{}");
         expect("late", "compensated");
         expect("gone", "compensated");
+        String reason =
+                world.client().get("/v1/checkouts/canceled").path("reason").asString();
+        Violation.unless(reason.equals("canceled"), "a canceled one came back as %s", reason);
 
         List<String> made = world.gateway().operations().stream()
                 .filter(each -> each.type() != OperationType.AUTHORIZATION)
@@ -56,7 +60,7 @@ public final class RestoredChallenges extends RestoreScenario {
                 .sorted()
                 .toList();
         Violation.unless(
-                made.equals(List.of("capture charged", "capture shipped", "void gone", "void late")),
+                made.equals(List.of("capture charged", "capture shipped", "void canceled", "void gone", "void late")),
                 "the gateway made %s",
                 made);
     }
