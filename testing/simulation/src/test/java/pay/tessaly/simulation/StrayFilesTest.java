@@ -23,6 +23,7 @@ class StrayFilesTest {
 
         machine.replaceDisk(disk);
         machine.start();
+        time.passMs(1000);
 
         assertThat(time.passUntil(world::isReady, 30_000))
                 .as("ready: %s", world)

@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.script;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -16,6 +17,7 @@ import pay.tessaly.simulation.world.World;
 public final class OldDisks implements Scenario {
     private static final long TAKEN_OUT_MS = 21_000;
     private static final long SERVING_MS = 6000;
+    private static final long LATER_MS = 500;
 
     private final World world;
     private final Timeline time;
@@ -38,9 +40,18 @@ public final class OldDisks implements Scenario {
         time.any(scripts).run();
     }
 
+    /** The old disks hear each other first, and have the time to elect one of their own. */
     private void snapshots() {
         List<MemoryDisk> old = copyWhileOthersAreOut();
         saveOnAll();
+        AtomicLong firstReportMs = new AtomicLong(Long.MAX_VALUE);
+        new Stage(world).letThrough(message -> {
+            if (message.kind() == PeerMessage.Kind.REPORT && most.contains(message.from())) {
+                firstReportMs.accumulateAndGet(time.nowMs(), Math::min);
+            }
+            long lateMs = message.isRaft() ? SERVING_MS / 2 : LATER_MS;
+            return !current.contains(message.from()) || time.nowMs() - firstReportMs.get() > lateMs;
+        });
         restartOn(old);
         saves.requireKept();
         time.count("snapshots beside a current node", 1);
