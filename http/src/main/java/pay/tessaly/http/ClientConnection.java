@@ -25,6 +25,9 @@ interface ClientConnection {
     /** Fails overdue calls, and closes the connection if it is dead or unused. */
     void sweep(long nowNs);
 
+    /** Closes the channel, whatever is under way. */
+    void abort();
+
     /** Fails every call, once the channel has closed. */
     void failAll();
 }

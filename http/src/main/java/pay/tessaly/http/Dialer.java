@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one server: name look-up, TCP, then TLS. */
 final class Dialer {
-    private static final int TIMEOUT_MS = 3000;
-
     private final EventLoop loop;
     private final Origin origin;
     private final @Nullable SslContext tls;
+    private final int timeoutMs;
 
     /** Of the name's addresses, the one that last took a connection. It is tried first. */
     private @Nullable InetAddress working;
 
-    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls) {
+    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs) {
+        this.timeoutMs = timeoutMs;
         this.loop = loop;
         this.origin = origin;
         this.tls = tls;
@@ -67,7 +67,7 @@ final class Dialer {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(EpollSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
                 // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
                 .option(ChannelOption.SO_LINGER, 0)
@@ -88,7 +88,7 @@ final class Dialer {
                 onOpen.accept(channel);
             } else {
                 SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
-                handler.setHandshakeTimeoutMillis(TIMEOUT_MS);
+                handler.setHandshakeTimeoutMillis(timeoutMs);
                 handler.handshakeFuture().addListener(handshake -> {
                     if (handshake.isSuccess()) {
                         onOpen.accept(channel);

@@ -1,30 +1,42 @@
 package pay.tessaly.http;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one call at a time over an HTTP/1.1 connection. */
-final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpResponse> implements ClientConnection {
+final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject> implements ClientConnection {
+    /** HTTP sets no limit. This one is for the status line, and again for the headers. */
+    private static final int HEAD_BYTES_MAX = 256 << 10;
+
     private final Channel channel;
     private final Origin origin;
     private final Runnable onRoom;
+    private final Purpose purpose;
     private @Nullable Call current;
+    private long bodyBytes;
+    private boolean keepAlive;
+    /** The decoder takes any close for the end of a body that has no length, but only the server's orderly one is. */
+    private boolean broken;
+
     private boolean heard;
     private long usedAtNs = System.nanoTime();
 
-    Http1ClientConnection(Channel channel, Origin origin, Runnable onRoom) {
+    Http1ClientConnection(Channel channel, Origin origin, Purpose purpose, Runnable onRoom) {
+        this.purpose = purpose;
         this.channel = channel;
         this.origin = origin;
         this.onRoom = onRoom;
@@ -32,7 +44,12 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
 
     @Override
     public void start() {
-        channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(RESPONSE_BYTES_MAX), this);
+        var lenient = new HttpDecoderConfig()
+                .setMaxInitialLineLength(HEAD_BYTES_MAX)
+                .setMaxHeaderSize(HEAD_BYTES_MAX)
+                .setAllowDuplicateContentLengths(true)
+                .setStrictLineParsing(false);
+        channel.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
         onRoom.run();
     }
 
@@ -43,7 +60,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
 
     @Override
     public boolean hasRoom() {
-        return current == null && channel.isActive();
+        return current == null && !broken && channel.isActive();
     }
 
     @Override
@@ -53,7 +70,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
             channel.writeAndFlush(encode(request), channel.voidPromise());
         } catch (IllegalArgumentException invalid) {
             ConnectionErrors.log(channel, invalid);
-            channel.close();
+            abort();
         }
     }
 
@@ -71,40 +88,71 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         Call call = current;
-        if (call == null || message.decoderResult().isFailure()) {
-            channel.close();
-        } else if (message.status().code() >= 200) {
-            current = null;
+        if (call == null || broken || part.decoderResult().isFailure()) {
+            abort();
+            return;
+        }
+        // Informational answers come before the real one.
+        if (part instanceof HttpResponse head && head.status().code() >= 200) {
             heard = true;
+            bodyBytes = 0;
+            keepAlive = HttpUtil.isKeepAlive(head);
+            call.status = head.status().code();
+            call.headers = new Http1HeadersView(head.headers());
+        }
+        if (part instanceof HttpContent piece && call.status != 0) {
+            onBody(call, piece);
+        }
+    }
+
+    private void onBody(Call call, HttpContent piece) {
+        bodyBytes += piece.content().readableBytes();
+        if (bodyBytes > purpose.bodyBytesMax) {
+            abort();
+            return;
+        }
+        if (purpose == Purpose.CALLS) {
+            call.incoming().append(piece.content());
+        }
+        if (piece instanceof LastHttpContent) {
+            current = null;
             usedAtNs = System.nanoTime();
-            if (!HttpUtil.isKeepAlive(message)) {
+            if (!keepAlive) {
                 channel.close();
             }
-            var headers = new Http1HeadersView(message.headers());
-            call.finish(new Response(message.status().code(), headers, ByteBufUtil.getBytes(message.content())));
+            call.finish(new Response(call.status, call.headers, call.takeIncoming()));
             onRoom.run();
         }
     }
 
     @Override
+    public void abort() {
+        broken = true;
+        channel.close();
+    }
+
+    @Override
     public void sweep(long nowNs) {
         if (nowNs >= (current == null ? usedAtNs + IDLE_NS : current.deadlineNs)) {
-            channel.close();
+            abort();
         }
     }
 
     @Override
     public void failAll() {
         if (current != null) {
-            current.finish(Response.NO_ANSWER);
+            current.finish(
+                    purpose == Purpose.NOTICES && current.status != 0
+                            ? new Response(current.status, current.headers, BodyBuffer.EMPTY)
+                            : Response.NO_ANSWER);
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         ConnectionErrors.log(channel, cause);
-        channel.close();
+        abort();
     }
 }

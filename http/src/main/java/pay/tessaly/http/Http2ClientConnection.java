@@ -163,6 +163,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
+    public void abort() {
+        channel.close();
+    }
+
+    @Override
     public void failAll() {
         failAbove(0, Response.NO_ANSWER);
     }

@@ -1,6 +1,8 @@
 package pay.tessaly.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
@@ -34,6 +36,7 @@ public final class HttpClient implements AutoCloseable {
     private final Dialer dialer;
     private final VersionChoice version;
     private final Executor guard;
+    private final Purpose purpose;
     private final Set<Pooled> pool = new LinkedHashSet<>();
     /** All that have room, and perhaps some that no longer do. */
     private final SequencedSet<Pooled> roomy = new LinkedHashSet<>();
@@ -48,16 +51,14 @@ public final class HttpClient implements AutoCloseable {
     private boolean closed;
 
     private final class Pooled {
-        final Channel channel;
         final boolean http2;
         final ClientConnection connection;
 
         Pooled(Channel channel, boolean http2) {
-            this.channel = channel;
             this.http2 = http2;
             connection = http2
                     ? new Http2ClientConnection(channel, dialer.origin(), this::onRoom)
-                    : new Http1ClientConnection(channel, dialer.origin(), this::onRoom);
+                    : new Http1ClientConnection(channel, dialer.origin(), purpose, this::onRoom);
         }
 
         private void onRoom() {
@@ -87,11 +88,22 @@ public final class HttpClient implements AutoCloseable {
      * @param guard runs each callback at once, and lets no exception out
      */
     public HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol, Executor guard) {
+        this(loop, base, tls, protocol, guard, Purpose.CALLS);
+    }
+
+    HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol, Executor guard, Purpose purpose) {
+        this.purpose = purpose;
         Origin origin = Origin.of(base);
         this.loop = loop;
-        this.dialer = new Dialer(loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null);
+        this.dialer =
+                new Dialer(loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null, purpose.dialMsMax);
         version = new VersionChoice(protocol);
         this.guard = guard;
+    }
+
+    /** An HTTP/1.1 client whose answers have no body, and whose requests may wait for a connection until their timeout. */
+    public static HttpClient forNotices(EventLoop loop, URI base, Executor guard) {
+        return new HttpClient(loop, base, null, Protocol.HTTP_1_1, guard, Purpose.NOTICES);
     }
 
     /**
@@ -111,7 +123,7 @@ public final class HttpClient implements AutoCloseable {
         } else if (closed || waiting.size() >= WAITING_MAX) {
             loop.execute(() -> call.finish(Response.NOT_SENT));
         } else {
-            long writeByNs = Math.min(call.deadlineNs, nowNs + TimeUnit.MILLISECONDS.toNanos(UNWRITTEN_MS_MAX));
+            long writeByNs = Math.min(call.deadlineNs, nowNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
             grow(nowNs);
             scheduleSweep();
@@ -124,7 +136,7 @@ public final class HttpClient implements AutoCloseable {
         if (!loop.isShuttingDown()) {
             loop.execute(() -> {
                 closed = true;
-                List.copyOf(pool).forEach(pooled -> pooled.channel.close());
+                List.copyOf(pool).forEach(pooled -> pooled.connection.abort());
                 failWaiting();
             });
         }
@@ -194,8 +206,13 @@ public final class HttpClient implements AutoCloseable {
         }
         var pooled = new Pooled(channel, version.speaksHttp2(channel));
         pool.add(pooled);
-        // A write inside send can close the channel, so the calls are failed from a task of their own.
-        channel.closeFuture().addListener(_ -> loop.execute(() -> onClosed(pooled)));
+        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            // This is never inside a send, and comes after the decoder has seen the close, which may end an answer.
+            @Override
+            public void channelUnregistered(ChannelHandlerContext context) {
+                onClosed(pooled);
+            }
+        });
         scheduleSweep();
         pooled.connection.start();
     }

@@ -106,7 +106,8 @@ public final class NodeCommand implements Callable<Integer> {
                 reactor -> options.gateways.stream()
                         .map(url -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED))
                         .toList(),
-                (reactor, origin) -> new HttpReceiver(client(loops.get(reactor), origin, Protocol.HTTP_1_1)),
+                (reactor, origin) ->
+                        new HttpReceiver(HttpClient.forNotices(loops.get(reactor), origin, Fatal::runOrHalt)),
                 SandboxRoutes.at(
                         System.getenv(SandboxRoutes.URL_VARIABLE),
                         config.adminKey(),
