@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -20,18 +21,18 @@ public record Identity(Path folder) {
 
     /** For {@link HttpServer}. */
     public ReloadingSslContext forHttp() {
-        return reloading(() -> Tls.forServer(server()));
+        return reloading(keys -> Tls.forServer(server(keys)));
     }
 
     /** Accepts only peers with a certificate from the folder's own authority. */
     public ReloadingSslContext forAcceptingPeers() {
-        return reloading(() -> betweenPeers(server().clientAuth(ClientAuth.REQUIRE)));
+        return reloading(keys -> betweenPeers(server(keys).clientAuth(ClientAuth.REQUIRE)));
     }
 
     /** Also checks that the peer's certificate names the host that was dialled. */
     public ReloadingSslContext forDiallingPeers() {
-        return reloading(() -> betweenPeers(SslContextBuilder.forClient()
-                .keyManager(file(CERTIFICATE), file(KEY))
+        return reloading(keys -> betweenPeers(SslContextBuilder.forClient()
+                .keyManager(keys.key(), keys.chain())
                 .endpointIdentificationAlgorithm("HTTPS")));
     }
 
@@ -48,12 +49,8 @@ public record Identity(Path folder) {
                 .build();
     }
 
-    private SslContextBuilder server() {
-        return SslContextBuilder.forServer(file(CERTIFICATE), file(KEY));
-    }
-
-    private X509Certificate certificate() {
-        return Trust.certificates(folder.resolve(CERTIFICATE)).getFirst();
+    private static SslContextBuilder server(CertifiedKey keys) {
+        return SslContextBuilder.forServer(keys.key(), keys.chain());
     }
 
     private File file(String name) {
@@ -61,7 +58,7 @@ public record Identity(Path folder) {
     }
 
     private interface Build {
-        SslContext run() throws SSLException;
+        SslContext run(CertifiedKey keys) throws SSLException;
     }
 
     private ReloadingSslContext reloading(Build build) {
@@ -70,11 +67,12 @@ public record Identity(Path folder) {
 
     private ReloadingSslContext.Loaded checked(Build build) {
         try {
-            X509Certificate certificate = certificate();
+            CertifiedKey keys = CertifiedKey.read(folder.resolve(CERTIFICATE), folder.resolve(KEY));
+            X509Certificate certificate = keys.chain().getFirst();
             certificate.checkValidity();
             return new ReloadingSslContext.Loaded(
-                    build.run(), certificate.getNotAfter().toInstant());
-        } catch (GeneralSecurityException | SSLException e) {
+                    build.run(keys), certificate.getNotAfter().toInstant());
+        } catch (GeneralSecurityException | IOException e) {
             throw new IllegalArgumentException("the certificate in " + folder + " can't be used: " + e, e);
         }
     }

@@ -2,6 +2,10 @@ package pay.tessaly.http;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -27,28 +31,38 @@ public final class ReloadingSslContext extends SslContext {
 
     private final Identity identity;
     private final Supplier<Loaded> load;
-    private List<Long> seen;
+    private List<Long> loaded;
+    private List<Long> reported = List.of();
     private volatile Loaded current;
 
     ReloadingSslContext(Identity identity, Supplier<Loaded> load) {
         this.identity = identity;
         this.load = load;
-        seen = identity.changedAt();
+        loaded = identity.changedAt();
         current = load.get();
         WATCHER.scheduleWithFixedDelay(this::reloadIfChanged, LOOK_EVERY_S, LOOK_EVERY_S, TimeUnit.SECONDS);
     }
 
+    /** Files that can't be used are tried again, since time or a change of their permissions may be all they lack. */
     private void reloadIfChanged() {
         List<Long> now = identity.changedAt();
-        if (!now.equals(seen)) {
-            seen = now;
+        if (!now.equals(loaded)) {
             try {
                 current = load.get();
+                loaded = now;
                 LOG.info("the certificate in {} is reloaded, and expires at {}", identity.folder(), expiry());
-            } catch (IllegalArgumentException unusable) {
-                LOG.warn("{}; the one before stays in use", unusable.getMessage());
+            } catch (RuntimeException unusable) {
+                if (!now.equals(reported)) {
+                    reported = now;
+                    LOG.warn("{}; the one before stays in use", unusable.getMessage());
+                }
             }
         }
+    }
+
+    /** Netty shows its reader of PEM keys only to subclasses. */
+    static PrivateKey readKey(Path file) throws GeneralSecurityException, IOException {
+        return toPrivateKey(file.toFile(), null);
     }
 
     /** Of the certificate in use. */

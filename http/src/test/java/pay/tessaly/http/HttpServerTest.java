@@ -190,7 +190,7 @@ class HttpServerTest {
 
     @Test
     void negotiatesBothVersionsOverTls(@TempDir Path folder) throws Exception {
-        KeyStore store = selfSigned(folder.resolve("keys.p12"));
+        KeyStore store = SelfSigned.make(folder.resolve("keys.p12"), "EC", "+0S");
         var keys = KeyManagerFactory.getInstance("PKIX");
         keys.init(store, "secret".toCharArray());
         var trust = TrustManagerFactory.getInstance("PKIX");
@@ -228,16 +228,6 @@ class HttpServerTest {
             assertThat(client.send(tooLarge.build(), BodyHandlers.ofString()).body())
                     .contains("body_too_large");
         }
-    }
-
-    private static KeyStore selfSigned(Path file) throws Exception {
-        String keytool =
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        var command = new ProcessBuilder(keytool, "-keystore", file.toString());
-        String options = "-genkeypair -keyalg EC -storepass secret -dname CN=test -ext san=ip:127.0.0.1";
-        command.command().addAll(java.util.List.of(options.split(" ")));
-        assertThat(command.start().waitFor()).isZero();
-        return KeyStore.getInstance(file.toFile(), "secret".toCharArray());
     }
 
     private static String readToEnd(Socket socket) throws IOException {

@@ -1,0 +1,24 @@
+package pay.tessaly.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.List;
+
+/** Makes a key with a certificate for 127.0.0.1, under the password "secret". */
+final class SelfSigned {
+    private SelfSigned() {}
+
+    /** @param start when it becomes valid, as keytool's {@code -startdate} */
+    static KeyStore make(Path file, String algorithm, String start) throws Exception {
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        var command =
+                new ProcessBuilder(keytool, "-keystore", file.toString(), "-keyalg", algorithm, "-startdate", start);
+        String options = "-genkeypair -storepass secret -dname CN=test -ext san=ip:127.0.0.1";
+        command.command().addAll(List.of(options.split(" ")));
+        assertThat(command.start().waitFor()).isZero();
+        return KeyStore.getInstance(file.toFile(), "secret".toCharArray());
+    }
+}
