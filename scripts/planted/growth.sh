@@ -5,4 +5,4 @@
 plant all-poll-the-reader growth reconcile/FeedSource 'hasRelays && shard != reader' false
 plant survey-calls-all growth gather/ShardSurvey '<= MAX_DIRECT' '> 0'
 plant relay-skips-rows feed-relays reconcile/FeedRelay 'sameFeed && afterSeq >= startSeq' sameFeed
-plant page-skips-shards feed-relays api/FeedPager 'ends.get(each).number() != positions[asked.get(each)]' 'each % 2 == 0'
+plant page-skips-shards feed-relays api/FeedPager '!feed.endsAt(positions[asked.get(each)], ends.get(each))' 'each % 2 == 0'

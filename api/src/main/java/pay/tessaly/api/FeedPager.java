@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -41,6 +42,20 @@ public final class FeedPager<T> {
         /** A query that gives the position of a shard's end, if the feed has one. */
         default @Nullable Encodable endQuery() {
             return null;
+        }
+
+        /** Whether the answer to {@link #endQuery} shows that a read from this position would give nothing, and no more. */
+        default boolean endsAt(long position, Decoder answer) {
+            return false;
+        }
+
+        /**
+         * Tells whether these items must wait for some that another shard has yet to give.
+         *
+         * @param reached how far each shard has been read
+         */
+        default void mustWait(Exchange exchange, List<T> items, ToLongFunction<Shard> reached, Consumer<Boolean> then) {
+            then.accept(false);
         }
     }
 
@@ -103,7 +118,7 @@ public final class FeedPager<T> {
         exchange.survey(asked.stream().map(shards::get).toList(), endQuery, ends -> {
             unread.clear();
             IntStream.range(0, asked.size())
-                    .filter(each -> ends.get(each).number() != positions[asked.get(each)])
+                    .filter(each -> !feed.endsAt(positions[asked.get(each)], ends.get(each)))
                     .forEach(each -> unread.add(asked.get(each)));
             then.run();
         });
@@ -123,22 +138,37 @@ public final class FeedPager<T> {
                 wave.stream().map(shards::get).toList(),
                 each -> feed.query(positions[wave.get(each)], share),
                 answers -> {
+                    int[] left = {wave.size()};
                     for (int each = 0; each < wave.size(); each++) {
                         int index = wave.get(each);
                         Run<T> run = feed.read(shards.get(index), answers.get(each));
-                        if (run.parentsEnd > 0 && positions[parentOf(index)] < run.parentsEnd) {
-                            leftSome = true;
-                            continue;
-                        }
-                        found.addAll(run.items);
-                        positions[index] = run.next;
-                        if (run.more && run.items.size() == share) {
-                            cutShort.add(index);
-                        } else {
-                            leftSome |= run.more;
-                        }
+                        feed.mustWait(exchange, run.items, this::reached, mustWait -> {
+                            if (mustWait || (run.parentsEnd > 0 && positions[parentOf(index)] < run.parentsEnd)) {
+                                leftSome = true;
+                            } else {
+                                take(index, run, share);
+                            }
+                            if (--left[0] == 0) {
+                                then.run();
+                            }
+                        });
                     }
-                    then.run();
                 });
+    }
+
+    /** A shard that a split has made since the page began is at its start. */
+    private long reached(Shard shard) {
+        int index = shard.id() - shards.getFirst().id();
+        return index < positions.length ? positions[index] : 0;
+    }
+
+    private void take(int index, Run<T> run, int share) {
+        found.addAll(run.items);
+        positions[index] = run.next;
+        if (run.more && run.items.size() == share) {
+            cutShort.add(index);
+        } else {
+            leftSome |= run.more;
+        }
     }
 }

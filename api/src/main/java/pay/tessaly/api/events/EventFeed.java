@@ -2,6 +2,7 @@ package pay.tessaly.api.events;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FeedPager;
@@ -9,6 +10,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventPage;
 import pay.tessaly.backoffice.events.EventQuery;
+import pay.tessaly.backoffice.events.EventsEnd;
 import pay.tessaly.backoffice.events.Kin;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -25,7 +27,7 @@ public final class EventFeed implements FeedPager.Feed<Event> {
 
     private final int knownShards;
 
-    private EventFeed(int knownShards) {
+    EventFeed(int knownShards) {
         this.knownShards = knownShards;
     }
 
@@ -52,7 +54,9 @@ public final class EventFeed implements FeedPager.Feed<Event> {
         exchange.survey(
                 ShardKinds.shards(exchange.placement()),
                 new EventQuery.End(),
-                answers -> then.accept(answers.stream().map(Decoder::number).toList()));
+                answers -> then.accept(answers.stream()
+                        .map(answer -> EventsEnd.read(answer).position())
+                        .toList()));
     }
 
     @Override
@@ -64,14 +68,29 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     public FeedPager.Run<Event> read(Shard shard, Decoder answer) {
         EventPage page = EventPage.read(answer);
         Kin kin = Kin.read(answer);
-        // A child that this node has yet to learn of may have events too.
-        return new FeedPager.Run<>(
-                page.events(), page.next(), page.more() || kin.lastChild() >= knownShards, kin.parentsEnd());
+        return new FeedPager.Run<>(page.events(), page.next(), page.more() || hasUnknownChild(kin), kin.parentsEnd());
     }
 
     @Override
     public Encodable endQuery() {
         return new EventQuery.End();
+    }
+
+    @Override
+    public boolean endsAt(long position, Decoder answer) {
+        EventsEnd end = EventsEnd.read(answer);
+        Kin kin = end.kin();
+        return end.position() == position && kin != null && !hasUnknownChild(kin);
+    }
+
+    @Override
+    public void mustWait(Exchange exchange, List<Event> items, ToLongFunction<Shard> reached, Consumer<Boolean> then) {
+        new ReleaseOrder(exchange, this, reached).mustWait(items, then);
+    }
+
+    /** A child that this node has yet to learn of may have events too. */
+    private boolean hasUnknownChild(Kin kin) {
+        return kin.lastChild() >= knownShards;
     }
 
     private static void show(Exchange exchange, FeedPager.Page<Event> page) {

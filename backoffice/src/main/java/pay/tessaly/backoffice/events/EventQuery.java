@@ -10,7 +10,7 @@ import pay.tessaly.engine.extension.StateMachineExtension;
 public sealed interface EventQuery extends Encodable {
     record From(long position, int limit) implements EventQuery {}
 
-    /** Gives the position after the last event. */
+    /** Gives an {@link EventsEnd}. */
     record End() implements EventQuery {}
 
     /** Gives a list of {@link Delivery.Status}. */

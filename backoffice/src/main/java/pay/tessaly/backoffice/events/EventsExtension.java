@@ -198,11 +198,18 @@ public final class EventsExtension implements StateMachineExtension {
                     });
         }
 
+        private EventsEnd endOfEvents(boolean caughtUp) {
+            Ownership ownership = extension.ownership;
+            boolean vouches =
+                    caughtUp && extension.reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_4);
+            return new EventsEnd(
+                    ownership.isFilling() ? 0 : extension.archive.end(), vouches ? Kin.of(ownership) : null);
+        }
+
         private Reply answer(EventQuery query, boolean caughtUp) {
             return switch (query) {
                 case EventQuery.From(long position, int limit) -> page(position, limit, caughtUp);
-                case EventQuery.End() ->
-                    Reply.of(out -> out.number(extension.ownership.isFilling() ? 0 : extension.archive.end()));
+                case EventQuery.End() -> Reply.of(endOfEvents(caughtUp));
                 case EventQuery.Deliveries() ->
                     Reply.of(out -> out.list(
                             deliveries.values(),

@@ -1,0 +1,91 @@
+package pay.tessaly.api.events;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.FeedPager;
+import pay.tessaly.backoffice.events.Event;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.EndedLeg;
+import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * A release is its seller's shard's event, and the sale is its checkout's shard's. So before releases go out, this looks at
+ * what the reader has yet to get from their checkouts' shards.
+ */
+record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> reached) {
+    private static final int LOOK_AHEAD = 64;
+
+    /** A reader that is further behind has had the sale once it is this far past the release, whichever clock is ahead. */
+    private static final long CLOCKS_APART_MS = 10_000;
+
+    void mustWait(List<Event> events, Consumer<Boolean> then) {
+        Placement placement = exchange.placement();
+        Map<Integer, List<Funds>> byShard = events.stream()
+                .filter(event -> event.kind() == Stored.RELEASED_FUNDS)
+                .map(event -> Funds.read(new Decoder(event.value())))
+                .collect(Collectors.groupingBy(
+                        funds -> placement
+                                .owner(ShardKinds.CHECKOUT, funds.checkout())
+                                .id(),
+                        TreeMap::new,
+                        Collectors.toList()));
+        if (byShard.isEmpty()) {
+            then.accept(false);
+            return;
+        }
+        List<Shard> shards = byShard.keySet().stream().map(placement::shard).toList();
+        List<List<Funds>> releases = List.copyOf(byShard.values());
+        exchange.readApart(
+                shards,
+                each -> feed.query(reached.applyAsLong(shards.get(each)), LOOK_AHEAD),
+                answers -> then.accept(IntStream.range(0, shards.size()).anyMatch(each -> {
+                    Shard shard = shards.get(each);
+                    FeedPager.Run<Event> unread = feed.read(shard, answers.get(each));
+                    return waitsForParent(placement, shard, unread)
+                            || releases.get(each).stream().anyMatch(funds -> mayHaveSale(unread, funds));
+                })));
+    }
+
+    /** The sale may be from before the split that made the shard. */
+    private boolean waitsForParent(Placement placement, Shard shard, FeedPager.Run<Event> unread) {
+        return unread.parentsEnd() > 0
+                && reached.applyAsLong(placement.shard(
+                                requireNonNull(placement.splits().thatMade(shard.id()))
+                                        .parent()))
+                        < unread.parentsEnd();
+    }
+
+    private static boolean mayHaveSale(FeedPager.Run<Event> unread, Funds funds) {
+        List<Event> events = unread.items();
+        if (events.stream().anyMatch(event -> precedes(event, funds))) {
+            return true;
+        }
+        return unread.more()
+                && (events.isEmpty()
+                        || EventViews.of(events.getLast()).atMs() <= funds.releasedAtMs() + CLOCKS_APART_MS);
+    }
+
+    private static boolean precedes(Event event, Funds funds) {
+        return switch (event.kind()) {
+            case Stored.CHECKOUT -> event.key().equals(funds.checkout());
+            case Stored.ENDED_LEG -> event.key().equals(EndedLeg.key(funds.checkout(), funds.seller()));
+            case Stored.REFUND ->
+                Saga.ownerOf(event.key()).equals(funds.checkout())
+                        && EventViews.of(event).atMs() <= funds.releasedAtMs();
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,78 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import tools.jackson.databind.JsonNode;
+
+class FeedOrderTest {
+    private static final String ORDER = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok",
+             "legs": [{"seller": "s", "amount": 900, "payable_on_release": true}]}""";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 1));
+
+    @BeforeEach
+    void found() {
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 100})
+    void aReleaseComesAfterItsSale(int limit) {
+        for (int sale = 0; sale < 200; sale++) {
+            call("PUT", "c" + sale + "?wait=9", ORDER);
+        }
+        for (int sale = 199; sale >= 0; sale--) {
+            call("POST", "c" + sale + "/legs/s/release", "");
+        }
+        List<String> events = readAll(limit);
+        assertThat(events).hasSize(400);
+        for (int sale = 0; sale < 200; sale++) {
+            assertThat(events).containsSubsequence("checkout.completed c" + sale, "funds.released c" + sale);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
+    void aRefundComesAfterAnEarlierRelease() {
+        call("PUT", "c?wait=9", ORDER);
+        call("POST", "c/legs/s/release", "");
+        call("PUT", "c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
+        assertThat(readAll(100)).containsExactly("checkout.completed c", "funds.released c", "refund.succeeded c");
+    }
+
+    private List<String> readAll(int limit) {
+        List<String> events = new ArrayList<>();
+        String cursor = "";
+        for (int left = 2000; left > 0; left--) {
+            JsonNode page = world.client().get("/v1/events?limit=" + limit + "&after=" + cursor);
+            for (JsonNode event : page.path("events")) {
+                JsonNode data = event.path("data");
+                events.add(event.path("type").asString()
+                        + ' '
+                        + data.path(data.has("checkout") ? "checkout" : "id").asString());
+            }
+            if (!page.path("more").asBoolean()) {
+                return events;
+            }
+            cursor = page.path("next").asString();
+        }
+        throw new IllegalStateException("the feed has no end");
+    }
+
+    private void call(String method, String path, String json) {
+        assertThat(world.client().await(method, "/v1/checkouts/" + path, json).status())
+                .isEqualTo(200);
+    }
+}
