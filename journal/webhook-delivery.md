@@ -21,7 +21,8 @@ A plain sliding window of 32 still fills with hung requests: each holds its plac
 events a second on a shard. The window therefore counts from the newest request that was *answered*, as TCP's selective
 acknowledgements do, with 128 as a hard limit. A request that hangs is overtaken and stops counting.
 
-A 400 or 422 is about the event, so it pauses nothing. Eight other failures in a row mean that the receiver is down.
+A 400 or 422 is about the event, so it pauses nothing. Eight other failures in a row suggest that the receiver is down,
+which slows the retries but [not the first tries](bugs/failing-events-hold-up-the-rest.md).
 
 ## The lag, and 410
 

@@ -2,10 +2,14 @@ package pay.tessaly.backoffice.events;
 
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -15,24 +19,22 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
-import pay.tessaly.http.Response;
 
 /**
- * Sends one shard's events to one webhook. Nothing queues up, since the events stay in the archive. One that fails goes
- * to the {@link Backlog}, which is gone through again and again beside the new events, and so holds none of them up.
+ * Sends one shard's events to one webhook. Nothing queues up, since the events stay in the archive. One that fails has
+ * its first few retries on a timer of its own, and then goes to the {@link Backlog}, which is gone through again and again.
+ * New events, timed retries and the backlog take turns, so none of them holds the others up.
  */
 public final class Delivery {
     private static final int PAGE_EVENTS = 32;
     private static final int GONE = 410;
     private static final long TIMEOUT_MS = 15_000;
-    private static final long FIRST_REST_MS = 1000;
-    private static final long MAX_REST_MS = 30_000;
-    private static final Pattern SECONDS = Pattern.compile("[0-9]{1,6}");
+    private static final int MAX_TIMED = 256;
 
     /** @param problem why the last attempt failed, or empty */
     public record Status(String webhook, long behindBytes, String problem) implements Encodable {
@@ -46,7 +48,14 @@ public final class Delivery {
         }
     }
 
-    private record Attempt(long position, Event.View event, boolean isRetry) {}
+    private enum Lane {
+        NEW,
+        TIMED,
+        BACKLOG
+    }
+
+    /** @param pauses how many it has had on its own timer */
+    private record Attempt(long position, Event.View event, Lane lane, int pauses) {}
 
     private final Webhook webhook;
     private final @Nullable WebhookSecret secret;
@@ -59,14 +68,22 @@ public final class Delivery {
     private final Backlog backlog;
     private final DeliveryLag lag;
     private final Reactor reactor;
-    private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
-    /** The positions of the events that are unsent or in flight. */
+    private final BackgroundPace pace;
+    private final Queue<Attempt> unsentNew = new ArrayDeque<>();
+    private final Queue<Attempt> unsentTimed =
+            new PriorityQueue<>(Comparator.comparingInt(Attempt::pauses).thenComparingLong(Attempt::position));
+    private final Queue<Attempt> unsentBacklog = new ArrayDeque<>();
+    /** The one whose turn is next comes first. */
+    private final List<Queue<Attempt>> turns = new ArrayList<>(List.of(unsentNew, unsentTimed, unsentBacklog));
+
+    /** The positions of the events that are unsent, in flight or on a timer. */
     private final Set<Long> open = new TreeSet<>();
 
     private long next;
     /** Where the present pass through the backlog has got to. */
     private long retryFrom;
 
+    private int timed;
     private int restsInARow;
     private long retryDueMs = Long.MIN_VALUE;
     private String problem = "";
@@ -88,6 +105,7 @@ public final class Delivery {
         lag = new DeliveryLag(archive, event -> extension.views.apply(event).atMs());
         window = new DeliveryWindow(
                 loop, () -> extension.reactor.view().newest().shards().size());
+        pace = new BackgroundPace(loop, leader);
         next = position.next();
         backlog = position.backlog().copy();
     }
@@ -97,20 +115,23 @@ public final class Delivery {
                 || suspending
                 || !WebhookSuspension.maySend(webhook, reactor.view().newest())
                 || !window.hasRoom()
-                || leader.backlogMs() > StateMachineExtension.YIELD_AT_BACKLOG_MS) {
+                || !pace.takeStep()) {
             return;
         }
         if (secret == null) {
             problem = "its secret was saved under another TPAY_CLUSTER_SECRET; add the webhook again";
             return;
         }
-        boolean more = false;
-        if (unsent.isEmpty()) {
-            more = takeNew();
-            more = takeRetries() || more;
-        }
-        while (window.hasRoom() && !unsent.isEmpty()) {
-            send(unsent.remove(), secret);
+        boolean more = unsentNew.isEmpty() && takeNew();
+        more |= unsentBacklog.isEmpty() && takeRetries();
+        for (int turn = 0; turn < turns.size() && window.hasRoom(); ) {
+            Queue<Attempt> unsent = turns.get(turn);
+            if (unsent.isEmpty() || (unsent.element().lane != Lane.NEW && !window.takesRetries())) {
+                turn++;
+            } else {
+                turns.add(turns.remove(turn));
+                send(unsent.remove(), secret);
+            }
         }
         if (more) {
             proceedSoon();
@@ -130,7 +151,7 @@ public final class Delivery {
     /** Returns whether the archive has more. */
     private boolean takeNew() {
         // Only a restore puts the archive back to before a position. At least once allows starting over.
-        next = next == archive.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), false));
+        next = next == archive.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), Lane.NEW));
         return next < archive.end();
     }
 
@@ -142,10 +163,10 @@ public final class Delivery {
         Backlog.Span span = backlog.takeFrom(retryFrom);
         if (span == null) {
             retryFrom = 0;
-            retryDueMs = loop.nowMs() + Math.min(MAX_REST_MS, FIRST_REST_MS << Math.min(restsInARow++, Byte.SIZE));
+            retryDueMs = loop.nowMs() + Pauses.afterMs(restsInARow++);
             return false;
         }
-        long reached = take(span, true);
+        long reached = take(span, Lane.BACKLOG);
         if (reached >= 0 && reached < Math.min(span.until(), archive.end())) {
             backlog.add(new Backlog.Span(reached, span.until()));
         }
@@ -154,16 +175,16 @@ public final class Delivery {
     }
 
     /** Queues a page of the span's events. Returns where it stopped, or -1 if no record starts the span. */
-    private long take(Backlog.Span span, boolean isRetry) {
+    private long take(Backlog.Span span, Lane lane) {
         ArrayDeque<Long> positions = new ArrayDeque<>();
         EventPage page = EventPage.scan(archive, span, PAGE_EVENTS, positions::add);
         if (page == null) {
             return -1;
         }
         for (Event event : page.events()) {
-            Attempt attempt = new Attempt(positions.remove(), views.apply(event), isRetry);
+            Attempt attempt = new Attempt(positions.remove(), views.apply(event), lane, 0);
             if (webhook.types().contains(attempt.event.type()) && open.add(attempt.position)) {
-                unsent.add(attempt);
+                (lane == Lane.NEW ? unsentNew : unsentBacklog).add(attempt);
             }
         }
         return page.next();
@@ -188,34 +209,48 @@ public final class Delivery {
                 + (url.getRawQuery() == null ? "" : '?' + url.getRawQuery());
         long number = window.enter();
         receiver.send(new Request("POST", target, headers, body), TIMEOUT_MS, response -> {
-            window.leave(number, response.status(), retryAfterMs(response));
+            window.leave(number, response, attempt.lane != Lane.NEW);
             onAnswer(attempt, response.status());
         });
     }
 
-    private static long retryAfterMs(Response response) {
-        String seconds = response.status() == 429 || response.status() == 503
-                ? response.headers().get("retry-after")
-                : null;
-        return seconds != null && SECONDS.matcher(seconds).matches() ? Long.parseLong(seconds) * 1000 : 0;
-    }
-
     private void onAnswer(Attempt attempt, int status) {
-        open.remove(attempt.position);
+        timed -= attempt.lane == Lane.TIMED ? 1 : 0;
         if (status / 100 != 2) {
-            // A retry that fails rests the pass a little, so that a long backlog of refused events is no flood.
-            long restMs = attempt.isRetry ? FIRST_REST_MS / 10 : backlog.isEmpty() ? FIRST_REST_MS : 0;
-            retryDueMs = restMs == 0 ? retryDueMs : Math.max(retryDueMs, loop.nowMs() + restMs);
-            backlog.add(attempt.position);
+            retryLater(attempt);
             problem = (status == 0 ? "no answer" : "status " + status) + " for " + attempt.event.id();
-        } else if (attempt.isRetry) {
-            restsInARow = 0;
-            problem = backlog.isEmpty() ? "" : problem;
+        } else {
+            open.remove(attempt.position);
+            if (attempt.lane != Lane.NEW) {
+                restsInARow = attempt.lane == Lane.BACKLOG ? 0 : restsInARow;
+                problem = backlog.isEmpty() && timed == 0 ? "" : problem;
+            }
         }
         if (status == GONE) {
             suspend();
         }
         proceedSoon();
+    }
+
+    private void retryLater(Attempt failed) {
+        long pauseMs = Pauses.afterMs(failed.pauses);
+        if (failed.lane != Lane.BACKLOG && pauseMs < Pauses.MAX_MS && timed < MAX_TIMED) {
+            timed++;
+            leader.later(pauseMs, () -> {
+                unsentTimed.add(new Attempt(failed.position, failed.event, Lane.TIMED, failed.pauses + 1));
+                proceedSoon();
+            });
+            return;
+        }
+        if (failed.lane == Lane.BACKLOG) {
+            // It rests the pass a little, so that a long backlog of refused events is no flood.
+            retryDueMs = Math.max(retryDueMs, loop.nowMs() + Pauses.FIRST_MS / 10);
+        } else if (backlog.isEmpty() && unsentBacklog.isEmpty()) {
+            retryDueMs = loop.nowMs() + pauseMs;
+            restsInARow = failed.pauses;
+        }
+        open.remove(failed.position);
+        backlog.add(failed.position);
     }
 
     /** If the directory can't be written, deliveries go on, and the next 410 tries again. */
@@ -230,7 +265,7 @@ public final class Delivery {
                 .write(
                         Shard.DIRECTORY_ID,
                         WebhookSuspension.ofGone(webhook, loop.random().nextLong()),
-                        _ -> leader.later(FIRST_REST_MS, () -> suspending = false));
+                        _ -> leader.later(Pauses.FIRST_MS, () -> suspending = false));
     }
 
     Webhook webhook() {

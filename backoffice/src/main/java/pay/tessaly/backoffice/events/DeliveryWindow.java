@@ -2,8 +2,13 @@ package pay.tessaly.backoffice.events;
 
 import java.util.function.IntSupplier;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.http.Response;
+import pay.tessaly.http.RetryAfter;
 
-/** When one shard may send a webhook its next request. */
+/**
+ * When one shard may send a webhook its next request. A run of failures may mean a dead receiver, or only events that it
+ * can't handle. So it slows the retries, and stops an event's first try only if it can't have been about the events.
+ */
 final class DeliveryWindow {
     /** Requests may run this far ahead of the newest that was answered. One that hangs is soon overtaken, and takes no room. */
     private static final int MAX_AHEAD = 32;
@@ -14,11 +19,11 @@ final class DeliveryWindow {
     private static final int MIN_AHEAD = 2;
     private static final int IN_FLIGHT_PER_AHEAD = 4;
 
-    /** This many failures in a row mean that the receiver is down, and not that it dislikes an event. */
+    /** This many failures in a row suggest that the receiver is down. */
     private static final int FAILURES_WHEN_DOWN = 8;
 
-    private static final long FIRST_PAUSE_MS = 1000;
-    private static final long MAX_PAUSE_MS = 30_000;
+    /** While it seems down, between retries whose status may yet be about the event. */
+    private static final long RETRY_GAP_MS = 100;
 
     private final Loop loop;
     private final IntSupplier shards;
@@ -28,6 +33,7 @@ final class DeliveryWindow {
     private int failuresInARow;
     private int pauses;
     private long pausedUntilMs = Long.MIN_VALUE;
+    private long retriesPausedUntilMs = Long.MIN_VALUE;
 
     DeliveryWindow(Loop loop, IntSupplier shards) {
         this.shards = shards;
@@ -45,26 +51,46 @@ final class DeliveryWindow {
                 : sent - newestAnswered < ahead && inFlight < IN_FLIGHT_PER_AHEAD * ahead;
     }
 
+    boolean takesRetries() {
+        return loop.nowMs() >= retriesPausedUntilMs;
+    }
+
     /** Returns the request's number. */
     long enter() {
         inFlight++;
         return ++sent;
     }
 
-    /** @param retryAfterMs how long the receiver asked to be left alone, or 0 */
-    void leave(long number, int status, long retryAfterMs) {
+    void leave(long number, Response response, boolean wasRetry) {
+        int status = response.status();
         inFlight--;
         boolean overtaken = status == 0 && newestAnswered > number;
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
             failuresInARow = 0;
             pauses = 0;
-        } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN && loop.nowMs() >= pausedUntilMs) {
-            long pauseMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS << Math.min(pauses++, Byte.SIZE));
-            pausedUntilMs = loop.nowMs() + loop.random().nextLong(pauseMs / 2, pauseMs);
+            retriesPausedUntilMs = Long.MIN_VALUE;
+        } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN) {
+            slowDown(response, wasRetry);
         }
-        if (retryAfterMs > 0) {
-            pausedUntilMs = Math.max(pausedUntilMs, loop.nowMs() + Math.min(retryAfterMs, MAX_PAUSE_MS));
+        if (status == 429 || status == 503) {
+            long askedMs = Math.min(RetryAfter.ms(response.headers(), loop.wallMs()), Pauses.MAX_MS);
+            pausedUntilMs = Math.max(pausedUntilMs, loop.nowMs() + askedMs);
+        }
+    }
+
+    private void slowDown(Response response, boolean wasRetry) {
+        int status = response.status();
+        boolean takesNothing = response.equals(Response.NOT_SENT) || status == 429;
+        boolean isUnavailable = takesNothing || status == 0 || (status >= 502 && status <= 504);
+        if (takesRetries() && isUnavailable) {
+            long pauseMs = Pauses.afterMs(pauses++);
+            retriesPausedUntilMs = loop.nowMs() + loop.random().nextLong(pauseMs / 2, pauseMs);
+        } else if (takesRetries() && wasRetry) {
+            retriesPausedUntilMs = loop.nowMs() + RETRY_GAP_MS;
+        }
+        if (takesNothing) {
+            pausedUntilMs = Math.max(pausedUntilMs, retriesPausedUntilMs);
         }
     }
 

@@ -2,8 +2,9 @@ package pay.tessaly.engine.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.RetryAfter;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -79,10 +80,8 @@ final class HttpAnswers {
         }
     }
 
-    /** 0 unless the header gives seconds. */
-    static long retryAfterMs(@Nullable String header) {
-        return header != null && header.matches("[0-9]{1,9}")
-                ? 1000 * Math.min(Long.parseLong(header), MAX_RETRY_AFTER_S)
-                : 0;
+    /** There is no clock here, so a date counts only beside the answer's own {@code Date}. */
+    static long retryAfterMs(Headers headers) {
+        return Math.min(RetryAfter.ms(headers, Long.MAX_VALUE), 1000 * MAX_RETRY_AFTER_S);
     }
 }

@@ -258,9 +258,7 @@ public final class HttpGateway implements Gateway {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
                 case 409 -> GatewayResult.Nothing.STILL_RUNNING;
-                case 429, 503 ->
-                    new GatewayResult.Throttled(
-                            HttpAnswers.retryAfterMs(response.headers().get("retry-after")));
+                case 429, 503 -> new GatewayResult.Throttled(HttpAnswers.retryAfterMs(response.headers()));
                 case 500 ->
                     method.equals("POST") && HttpAnswers.isGatewaysOwnError(response.body())
                             ? GatewayResult.Nothing.KEY_SPOILED

@@ -3,10 +3,16 @@ package pay.tessaly.simulation.world;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -15,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class WebhookDeliveryTest {
+    private static final int HANG = -1;
     private static final String ORDER = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 900}]}""";
 
@@ -24,6 +31,8 @@ class WebhookDeliveryTest {
     private final List<String> refused = new ArrayList<>();
     private int requests;
     private int status = 204;
+    private int refusal = 500;
+    private Headers headers = Headers.NONE;
 
     @BeforeEach
     void found() {
@@ -32,11 +41,14 @@ class WebhookDeliveryTest {
         world.receiveWebhooks((request, respond) -> {
             requests++;
             JsonNode event = JsonMapper.shared().readTree(request.body());
-            int answer = refused.contains(event.at("/data/id").asString()) ? 500 : status;
+            int answer = refused.contains(event.at("/data/id").asString()) ? refusal : status;
+            if (answer == HANG) {
+                return;
+            }
             if (answer == 204) {
                 taken.add(event);
             }
-            respond.accept(new Response(answer, Headers.NONE, new byte[0]));
+            respond.accept(new Response(answer, headers, new byte[0]));
         });
         sendTo("hooks");
     }
@@ -131,6 +143,87 @@ class WebhookDeliveryTest {
             time.passMs(100);
         }
         assertThat(lagS()).isLessThan(2.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 302, 404, 500, 503})
+    void eventsThatFailHoldUpNoNewOne(int answer) {
+        refusal = answer;
+        sellRefused(200);
+        time.passMs(60_000);
+        sell("good");
+        time.passMs(2000);
+        assertThat(taken).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "hanging-events-hold-up-the-rest", withExceptions = AssertionError.class)
+    void eventsThatHangHoldUpNoNewOne() {
+        eventsThatFailHoldUpNoNewOne(HANG);
+    }
+
+    @Test
+    void aFirstRetryComesAfterASecondWhateverElseFails() {
+        sellRefused(200);
+        for (int sale = 1; sale <= 5; sale++) {
+            time.passMs(47_000);
+            status = 500;
+            sell("good" + sale);
+            time.passMs(700);
+            status = 204;
+            time.passMs(2000);
+            assertThat(taken).hasSize(sale);
+        }
+    }
+
+    @Test
+    void anUnavailableReceiverGetsFewRetriesAndMissesNothing() {
+        status = 503;
+        for (int sale = 0; sale < 1500; sale++) {
+            sell("c" + sale);
+        }
+        time.passMs(120_000);
+        int before = requests;
+        time.passMs(120_000);
+        assertThat(requests - before).isBetween(1, 60);
+
+        status = 204;
+        time.passMs(65_000);
+        assertThat(taken.stream().map(event -> event.get("id")).distinct()).hasSize(1500);
+    }
+
+    @Test
+    void aRetryAfterMayBeADate() {
+        Instant now = Instant.parse("2027-01-07T09:30:00Z");
+        DateTimeFormatter format = DateTimeFormatter.RFC_1123_DATE_TIME.withZone(ZoneOffset.UTC);
+        headers = Headers.of("date", format.format(now), "retry-after", format.format(now.plusSeconds(20)));
+        // A new cluster still moves its leaders, and a new leader knows of no pause.
+        time.passMs(30_000);
+        status = 429;
+        sell("c");
+        time.passMs(19_000);
+        assertThat(requests).isOne();
+        time.passMs(3000);
+        assertThat(requests).isEqualTo(2);
+    }
+
+    @Test
+    void deliveriesGoOnWhileCommitsAreSlow() {
+        world.machines().forEach(machine -> machine.delayLogWrites(300));
+        int before = 0;
+        for (int sale = 0; sale < 2000; sale++) {
+            world.client().call("PUT", "/v1/checkouts/c" + sale, ORDER, _ -> {});
+            time.passMs(10);
+            before = sale == 1000 ? taken.size() : before;
+        }
+        assertThat(taken.size() - before).isGreaterThan(800);
+    }
+
+    private void sellRefused(int count) {
+        for (int sale = 0; sale < count; sale++) {
+            refused.add("bad" + sale);
+            sell("bad" + sale);
+        }
     }
 
     private void goAway() {
