@@ -8,8 +8,10 @@
 
 **Fix.** Each leader counts its waiting shoppers in the node's `Crowd`. An order that allows a challenge is refused while their calls would take over 30 s at the known rate, or half its `timeout_s`. Other orders aren't refused for them. The first version refused every new shopper, and `waiting-crowd` failed: a crowd that had walked away shut 3-D Secure for an hour. So new shoppers keep 5% of the rate.
 
+The script that first showed it still had 37 of 2,468 late, at up to 67 s. A refused capture went to the end of a queue half a minute long, so it now goes to the front.
+
 **Cost.** At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
 
 **What is left.** A gateway that has refused nothing has shown no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
 
-**Tests.** `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.
+**Tests.** `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -39,6 +39,10 @@ public enum Priority {
         };
     }
 
+    public static Priority pollOf(OperationRef.Kind kind) {
+        return kind == OperationRef.Kind.PAYOUT ? PAYOUT_POLL : POLL;
+    }
+
     public boolean isTransfer() {
         return this == VOID || this == REFUND || this == PAYOUT;
     }

@@ -135,6 +135,12 @@ public final class GatewayScheduler {
         return new Service(places == 1 ? 0 : gateway.placeOf(inFlightCall.ref()), Priority.of(inFlightCall.kind));
     }
 
+    /** The service that its latest request went to. */
+    private Service askedOf(InFlightCall inFlightCall) {
+        Service own = serviceOf(inFlightCall);
+        return inFlightCall.isPending() ? new Service(own.place(), Priority.pollOf(inFlightCall.kind)) : own;
+    }
+
     /** If the only gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
     private boolean mayBeDownAlone(InFlightCall inFlightCall) {
         return places > 1 || Priority.of(inFlightCall.kind).isTransfer();
@@ -150,10 +156,14 @@ public final class GatewayScheduler {
 
     private void sendInTurn(InFlightCall inFlightCall) {
         Priority priority = priorityOf(inFlightCall);
-        if (capacity.mustQueue(priority)) {
-            capacity.enqueue(priority, loop, () -> send(inFlightCall));
-        } else {
+        if (!capacity.mustQueue(priority)) {
             send(inFlightCall);
+        } else if (priority == Priority.CAPTURE
+                && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED) {
+            // A crowd's captures can queue for half a minute, and there is no time for that twice.
+            capacity.enqueueFirst(priority, loop, () -> send(inFlightCall));
+        } else {
+            capacity.enqueue(priority, loop, () -> send(inFlightCall));
         }
     }
 
@@ -198,8 +208,8 @@ public final class GatewayScheduler {
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts().answered(tookMs);
-            if (!refusing.isEmpty() && gatewayResult.isOperation() && !inFlightCall.isPending()) {
-                counts().refused(refusing.took(serviceOf(inFlightCall)));
+            if (!refusing.isEmpty() && gatewayResult.isOperation()) {
+                counts().refused(refusing.took(askedOf(inFlightCall)));
             }
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
                 move(inFlightCall, State.WAITING);
@@ -211,21 +221,37 @@ public final class GatewayScheduler {
     }
 
     private void refused(InFlightCall inFlightCall) {
-        if (inFlightCall.isPending() || !mayBeDownAlone(inFlightCall)) {
+        if (!mayBeDownAlone(inFlightCall)) {
             counts().refused(1);
-        } else if (refusing.refused(serviceOf(inFlightCall))) {
+        } else if (refusing.refused(askedOf(inFlightCall)) && !inFlightCall.isPending()) {
             move(inFlightCall, State.OVERDUE);
         }
     }
 
     /** For a request that belongs to no open call, and that its maker paces. */
     void observeUnqueued(GatewayResult gatewayResult, long askedMs) {
+        countUnqueued(gatewayResult, askedMs);
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            counts().refused(1);
+        }
+    }
+
+    /** The same for the read of a checkout's challenge. */
+    void observeShopperRead(String checkout, GatewayResult gatewayResult, long askedMs) {
+        countUnqueued(gatewayResult, askedMs);
+        Service reads = new Service(placeOf(checkout), Priority.SHOPPER_READ);
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            refusing.refused(reads);
+        } else if (gatewayResult.isOperation()) {
+            counts().refused(refusing.took(reads));
+        }
+    }
+
+    private void countUnqueued(GatewayResult gatewayResult, long askedMs) {
         long tookMs = loop.nowMs() - askedMs;
         meters.called(gatewayResult.result(), tookMs);
         counts().sent();
-        if (gatewayResult instanceof GatewayResult.Throttled) {
-            counts().refused(1);
-        } else if (gatewayResult.isAnswer()) {
+        if (gatewayResult.isAnswer()) {
             counts().answered(tookMs);
         }
     }

@@ -43,7 +43,7 @@ final class PollSchedule {
         if (pendingAnswers <= PROMPT_POLLS) {
             return Priority.of(kind);
         }
-        return kind == Kind.PAYOUT ? Priority.PAYOUT_POLL : Priority.POLL;
+        return Priority.pollOf(kind);
     }
 
     /** What to assume for a call that an earlier leader opened. */

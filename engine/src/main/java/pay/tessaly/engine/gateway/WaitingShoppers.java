@@ -77,6 +77,11 @@ public final class WaitingShoppers {
     private final ArrayDeque<LastLook> unqueuedLastLooks = new ArrayDeque<>();
     private int queuedLastLooks;
 
+    /** Those that have failed before. While they go on failing, few queue at once, so that they take no turns from other calls. */
+    private final ArrayDeque<LastLook> repeatedLastLooks = new ArrayDeque<>();
+
+    private boolean repeatsFail;
+
     private record LastLook(String id, int failures, int useless, Runnable giveUp) {}
 
     private record Wait(GatewayCall call, Challenge challenge) {}
@@ -183,14 +188,22 @@ public final class WaitingShoppers {
     }
 
     private void queueLast(LastLook look) {
-        unqueuedLastLooks.add(look);
+        (look.failures == 0 ? unqueuedLastLooks : repeatedLastLooks).add(look);
         queueSomeLast();
     }
 
+    private @Nullable LastLook nextLastLook() {
+        boolean hasPlace = queuedLastLooks < MAX_QUEUED;
+        if (!hasPlace && !capacity().canReadCrowd()) {
+            return null;
+        }
+        LastLook first = unqueuedLastLooks.poll();
+        return first == null && (hasPlace || !repeatsFail) ? repeatedLastLooks.poll() : first;
+    }
+
     private void queueSomeLast() {
-        while (!unqueuedLastLooks.isEmpty()
-                && (queuedLastLooks < MAX_QUEUED || capacity().canReadCrowd())) {
-            LastLook look = unqueuedLastLooks.remove();
+        for (LastLook next = nextLastLook(); next != null; next = nextLastLook()) {
+            LastLook look = next;
             queuedLastLooks++;
             enqueue(Priority.SHOPPER_READ, () -> {
                 queuedLastLooks--;
@@ -202,7 +215,9 @@ public final class WaitingShoppers {
 
     private void lookedLast(LastLook look, @Nullable GatewayResult answer) {
         Wait wait = waitOf(look.id);
-        unanswered.remove(look.id);
+        if (unanswered.remove(look.id) && answer != null) {
+            repeatsFail = !answer.isOperation();
+        }
         if (answer == null || wait == null || passedInTime(wait, answer)) {
             lastLooks.remove(look.id);
         } else if (answer.isOperation() || look.useless >= MAX_USELESS_LAST_LOOKS) {
@@ -266,7 +281,7 @@ public final class WaitingShoppers {
         }
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
-            dispatcher.scheduler().observeUnqueued(answer, askedMs);
+            dispatcher.scheduler().observeShopperRead(id, answer, askedMs);
             if (passedInTime(wait, answer)) {
                 dispatcher.commit(new CheckoutCommand.PassedInTime(id));
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -103,6 +104,23 @@ class ShopperDeadlinesTest extends ShopWorld {
         time.passMs(60_000);
 
         assertThat(waiting).extracting(each -> ending(each.text("id"))).containsOnly("completed");
+    }
+
+    @Test
+    void aRefusedCaptureDoesNotWaitBehindTheNextCrowd() {
+        List<Reply> waiting =
+                shop.runJob(1500, i -> new Shop.Call("PUT", "/v1/checkouts/w" + i + "?wait=9", challenged(4, 600)));
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 50, \"p99\": 100}}"));
+        front.limit(100);
+        for (int i = 0; i < waiting.size(); i++) {
+            Reply each = waiting.get(i);
+            time.afterMs(5L * i + (i < 750 ? 0 : 15_000), () -> press(each, "pass"));
+        }
+        time.passMs(55_000);
+
+        assertThat(waiting.subList(0, 750))
+                .extracting(each -> ending(each.text("id")))
+                .containsOnly("completed");
     }
 
     @Test

@@ -109,6 +109,21 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @Test
+    void refusedReadsStopNoCheckout() {
+        shop.creditSellers(300);
+        front.keepPayoutsPending(true);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+        challengeMany(500, 20);
+        time.passMs(10_000);
+        answer(request -> request.target().startsWith("/v1/operations/"), 503);
+        shop.expectAccepted(0.99, 20, 60_000, "while reads are down");
+
+        answer(_ -> false, 503);
+        time.passMs(10_000);
+        shop.expectAll(500, i -> "/v1/checkouts/w" + i, "compensated");
+    }
+
+    @Test
     void holdsThatWaitForTheirVoidsStopNoDeadline() {
         expireHoldsAtASmallGateway(3000);
     }
