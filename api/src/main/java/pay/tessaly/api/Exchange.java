@@ -210,17 +210,25 @@ public final class Exchange {
 
     /** Goes on if every node has a change that has just committed, or will lose its lease. Otherwise it answers 504. */
     public void onceOldSettingsCannotLast(Runnable then) {
-        reach.findLaggards(laggards -> resume(() -> {
+        reach.findLaggards(unlessLagging("the old key or secret may still work", then));
+    }
+
+    /** Goes on once every node that answers has a change that has just committed. It answers 504 if the others could work on without it. */
+    public void onceSpread(Runnable then) {
+        reach.spread(unlessLagging("it may not hold yet", then));
+    }
+
+    private Consumer<List<String>> unlessLagging(String harm, Runnable then) {
+        return laggards -> resume(() -> {
             if (!laggards.isEmpty()) {
                 throw new Problem(
                         504,
                         "outcome_unknown",
-                        "the change is saved, but the old key or secret may still work at "
-                                + String.join(", ", laggards)
+                        "the change is saved, but " + harm + " at " + String.join(", ", laggards)
                                 + ", which can't be reached; reconnect or remove those nodes");
             }
             then.run();
-        }));
+        });
     }
 
     /** Like {@link #write}, for a query. */

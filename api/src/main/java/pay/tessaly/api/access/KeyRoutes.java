@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.ApiKey;
@@ -85,7 +86,14 @@ public final class KeyRoutes {
         if (name.equals(ApiKey.ROOT.name())) {
             throw Problem.invalid("name", "is TPAY_ADMIN_KEY; restart the nodes with another to replace it");
         }
-        exchange.configure(ApiKey.revocation(find(exchange, name).name()), "yes", () -> {
+        // Only the directory can say that there is no such key: another node may just have made it.
+        String prefix = ApiKey.prefixOf(name);
+        Function<Placement, Map<String, String>> revocation = placement ->
+                placement.settingsUnder(prefix).isEmpty() ? Map.of() : Map.of(ApiKey.revocation(name), "yes");
+        new DirectoryWrites(exchange).revise(prefix, revocation, () -> {
+            if (find(exchange, name).state() != ApiKey.State.REVOKED) {
+                throw Problem.notFound("no key had this name when the call was first made");
+            }
             LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
             exchange.onceOldSettingsExpire(() -> exchange.json(
                     200, json -> json.writeStringProperty("name", name).writeBooleanProperty("revoked", true)));

@@ -33,7 +33,11 @@ public final class IntakeRoutes {
         new DirectoryWrites(exchange)
                 .revise(kind.setting(), placement -> Map.of(kind.setting(), value(placement, kind, paused)), () -> {
                     LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
-                    show(exchange);
+                    if (paused) {
+                        exchange.onceSpread(() -> show(exchange));
+                    } else {
+                        show(exchange);
+                    }
                 });
     }
 

@@ -2,6 +2,7 @@ package pay.tessaly.api.payments;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.Problem;
@@ -9,9 +10,11 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.search.Term;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
@@ -43,14 +46,29 @@ public final class SearchRoutes {
                 .run(page -> show(exchange, page));
     }
 
-    /** Several records of one checkout may have the operation. */
+    /** Pending calls are asked for first, so that one which ends meanwhile is in the index. Several records of one checkout may have the operation. */
     private static void byOperation(Exchange exchange, String operation) {
-        new OrderSearch(exchange, shards(exchange), new Term(Term.Field.OPERATION, operation))
-                .run(page -> showCurrent(
-                        exchange,
-                        page.sagas().stream().map(Saga::key).distinct().toList(),
-                        new ArrayList<>(),
-                        page));
+        List<Shard> shards = shards(exchange);
+        boolean asksPending = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)
+                && exchange.target().parameter("after") == null;
+        exchange.readEach(
+                asksPending ? shards : List.of(),
+                new Query.Inspect(new InspectionQuery.PendingAs(operation)),
+                answers -> {
+                    List<String> pending = answers.stream()
+                            .flatMap(each -> each.list(Decoder::text).stream())
+                            .toList();
+                    new OrderSearch(exchange, shards, new Term(Term.Field.OPERATION, operation))
+                            .run(page -> showCurrent(
+                                    exchange,
+                                    Stream.concat(
+                                                    pending.stream(),
+                                                    page.sagas().stream().map(Saga::key))
+                                            .distinct()
+                                            .toList(),
+                                    new ArrayList<>(),
+                                    page));
+                });
     }
 
     private static void showCurrent(Exchange exchange, List<String> ids, List<Saga> read, OrderSearch.Page page) {

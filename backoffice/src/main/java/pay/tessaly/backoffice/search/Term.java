@@ -8,6 +8,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Refund;
@@ -53,6 +54,10 @@ public record Term(Field field, String text) implements Encodable {
                 action.accept(Field.SHOPPER, checkout.order().shopper());
                 CheckoutSteps steps = checkout.steps();
                 offer(steps.authorization(), action);
+                Challenge challenge = checkout.challenge();
+                if (challenge != null) {
+                    action.accept(Field.OPERATION, challenge.operation());
+                }
                 offer(steps.voiding(), action);
                 for (int leg = 0; leg < checkout.order().legCount(); leg++) {
                     offer(steps.capture(leg), action);

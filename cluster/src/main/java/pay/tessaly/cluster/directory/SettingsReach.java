@@ -46,10 +46,19 @@ public final class SettingsReach {
      * the answer comes on the first reactor. Nodes of release 0.2 can't be asked.
      */
     public void findLaggards(Consumer<List<String>> then) {
+        inquire(false, then);
+    }
+
+    /** Like {@link #findLaggards}, but first gives every member a few pings' time to hear. For a change that no lease guards. */
+    public void spread(Consumer<List<String>> then) {
+        inquire(true, then);
+    }
+
+    private void inquire(boolean awaitsAll, Consumer<List<String>> then) {
         reactor.loop().execute(() -> {
             Placement newest = requireNonNull(reactor.view().settings().newest());
             if (newest.featureLevel().atLeast(FeatureLevel.V0_3)) {
-                Inquiry inquiry = new Inquiry(newest, then);
+                Inquiry inquiry = new Inquiry(newest, awaitsAll, then);
                 inquiries.add(inquiry);
                 inquiry.look(0);
             } else {
@@ -93,10 +102,12 @@ public final class SettingsReach {
 
     private final class Inquiry {
         private final Placement placement;
+        private final boolean awaitsAll;
         private final Consumer<List<String>> then;
         private final Set<String> reached = new HashSet<>(Set.of(self.address()));
 
-        Inquiry(Placement placement, Consumer<List<String>> then) {
+        Inquiry(Placement placement, boolean awaitsAll, Consumer<List<String>> then) {
+            this.awaitsAll = awaitsAll;
             this.placement = placement;
             this.then = then;
         }
@@ -109,7 +120,7 @@ public final class SettingsReach {
             Set<String> laggards = adrift(placement);
             laggards.retainAll(names);
             laggards.addAll(GossipPeers.selfSufficient(placement, names));
-            if (laggards.isEmpty() || looks == MAX_PINGS * LOOKS_PER_PING) {
+            if ((awaitsAll ? names : laggards).isEmpty() || looks == MAX_PINGS * LOOKS_PER_PING) {
                 inquiries.remove(this);
                 then.accept(List.copyOf(laggards));
                 return;

@@ -203,6 +203,14 @@ public final class CallDispatcher {
         open.forEach(inFlightCall -> action.accept(inFlightCall.call()));
     }
 
+    /** Only the leader knows the gateway's id of an operation that is pending. */
+    public List<String> ownersOfPending(String operation) {
+        return open.stream()
+                .filter(each -> each.isPendingAs(operation))
+                .map(each -> each.call().ref().owner())
+                .toList();
+    }
+
     /** One for each of the saga's open calls. */
     public List<CallProgress> progress(Saga saga) {
         List<CallProgress> calls = new ArrayList<>();

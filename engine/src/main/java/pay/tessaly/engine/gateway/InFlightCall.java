@@ -394,6 +394,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         return pending == null;
     }
 
+    boolean isPendingAs(String operation) {
+        return operation.equals(pending);
+    }
+
     /** Whether a callback's operation is this call's. */
     boolean isOwn(String operation, long fingerprint) {
         return (pending == null || pending.equals(operation))

@@ -25,6 +25,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -122,7 +123,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         }
         return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
-            case CheckoutCommand.AskRefund refund -> refusal(Saga.key(refund.checkout(), refund.id()));
+            case CheckoutCommand.AskRefund refund -> screenRefund(refund);
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit(String id, Order order)) ->
                 orchestrator.find(id) != null ? screenSubmit(id, order, logged) : admission.checkout(id, order);
             case CheckoutCommand.RefundAll asked -> screenFullRefund(asked);
@@ -139,6 +140,26 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             case CheckoutCommand.CancelLeg leg -> screenLeg(leg.id(), leg.seller(), false);
             default -> null;
         };
+    }
+
+    /** A leg that is being captured can no longer be canceled, so its refund mustn't be saved as failed. */
+    private @Nullable Answer screenRefund(CheckoutCommand.AskRefund asked) {
+        String key = Saga.key(asked.checkout(), asked.id());
+        if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && isBeingCaptured(checkout, asked.seller())
+                && orchestrator.find(key) == null) {
+            // A shopper's challenge may take an hour, which is too long to be told to try again at once.
+            return checkout.steps().authorization().hasSucceeded()
+                    ? Answer.unavailable("the gateway has yet to answer this leg's capture; send the refund again")
+                    : Answer.ok(Verdict.NOT_COMPLETED::writeReply);
+        }
+        return refusal(key);
+    }
+
+    private static boolean isBeingCaptured(Checkout checkout, String seller) {
+        PerLeg legs = checkout.perLeg();
+        int leg = checkout.order().legOf(seller);
+        return legs != null && leg >= 0 && legs.state(leg) == PerLeg.State.CAPTURING;
     }
 
     /** Restored books may lack refunds that the gateway made, so they can't say what remains. A repeat gets through. */

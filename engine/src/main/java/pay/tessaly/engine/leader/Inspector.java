@@ -64,6 +64,8 @@ public final class Inspector {
                         finished.stream().filter(orchestrator.ownership()::owns).toList();
                 yield list(own.size(), own.stream().map(this::current).map(this::inspect), limit);
             }
+            case InspectionQuery.PendingAs(String operation) ->
+                Reply.of(out -> out.list(dispatcher.ownersOfPending(operation), (each, to) -> to.text(each)));
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()

@@ -121,7 +121,7 @@ public abstract class SagaLeader implements LeaderRole {
     @Nullable
     Answer refusalIfPaused(String key) {
         Intake kind = Intake.of(context.shard(), key);
-        return kind.isPaused(context.reactor().view().placement())
+        return kind.isPaused(context.reactor().view().newest())
                 ? Answer.unavailable("new " + Json.name(kind) + " are paused")
                 : null;
     }

@@ -31,6 +31,14 @@ public sealed interface InspectionQuery extends Encodable {
         }
     }
 
+    /** Gives the ids of the checkouts with a call that the gateway keeps pending under this id. Since V0_4. */
+    record PendingAs(String operation) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return 1;
+        }
+    }
+
     int limit();
 
     @Override
@@ -40,6 +48,7 @@ public sealed interface InspectionQuery extends Encodable {
             case Stuck(long forMs, int limit, WaitRank after) -> writePage(1, 4, forMs, limit, after, out);
             case StuckTransfers(long forMs, int limit, WaitRank after) -> writePage(3, 5, forMs, limit, after, out);
             case Recent(int limit) -> out.number(2).number(limit);
+            case PendingAs(String operation) -> out.number(7).text(operation);
             case FailedLate(String id, List<String> operations) ->
                 out.number(6).text(id).list(operations, (each, to) -> to.text(each));
         }
@@ -64,6 +73,7 @@ public sealed interface InspectionQuery extends Encodable {
             case 4 -> new Stuck(in.number(), in.count(), WaitRank.read(in));
             case 5 -> new StuckTransfers(in.number(), in.count(), WaitRank.read(in));
             case 6 -> new FailedLate(in.text(), in.list(Decoder::text));
+            case 7 -> new PendingAs(in.text());
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

@@ -69,8 +69,7 @@ record Refunds(
         if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
             return Verdict.NOT_COMPLETED;
         }
-        if (parts.stream()
-                .anyMatch(part -> part.made != null && !part.made.seller().equals(part.seller))) {
+        if (parts.stream().anyMatch(part -> isAnothersRefund(part, checkout, context.level()))) {
             return Verdict.ID_REUSED;
         }
         List<String> ids = new ArrayList<>();
@@ -91,6 +90,17 @@ record Refunds(
     private record Part(
             String key, int leg, String seller, @Nullable Refund made) {}
 
+    /** Whether a client has used the part's id for something else. A true part left nothing of its leg. */
+    private boolean isAnothersRefund(Part part, Checkout checkout, FeatureLevel level) {
+        return part.made != null
+                && (!part.made.seller().equals(part.seller)
+                        || (level.atLeast(FeatureLevel.V0_4) && left(part, checkout, level) > 0));
+    }
+
+    private long left(Part part, Checkout checkout, FeatureLevel level) {
+        return checkout.isSold(part.leg, level) ? refundable.left(checkout.key(), checkout.sold(part.leg)) : 0;
+    }
+
     /** Parts are numbered by their sellers' ids, since an order that is sent again may list its legs otherwise. */
     private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout) {
         List<String> sellers =
@@ -107,9 +117,7 @@ record Refunds(
 
     /** Returns whether anything was left to refund. */
     private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
-        long left = checkout.isSold(part.leg, context.level())
-                ? refundable.left(checkout.key(), checkout.sold(part.leg))
-                : 0;
+        long left = left(part, checkout, context.level());
         if (left > 0) {
             sagas.add(Refund.start(part.key, checkout, part.leg, left, note, refundable, context), context.effects());
         }

@@ -100,6 +100,35 @@ class LateCopiesTest {
         assertThat(world.client().get("/v1/keys").get("keys")).hasSize(1);
     }
 
+    @Test
+    void aKeyThatAnotherNodeHasJustMadeIsRevoked() {
+        for (int round = 0; round < 10; round++) {
+            answer(send("n0", "POST /v1/keys {'name':'k" + round + "','scope':'finance'}", ""));
+
+            assertThat(answer(send("n" + (1 + round % 3), "DELETE /v1/keys/k" + round, ""))
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(answer(send("n1", "DELETE /v1/keys/nobody", "")).status()).isEqualTo(404);
+    }
+
+    @Test
+    void aPauseHoldsEverywhereOnceItIsAnswered() {
+        world.machines().forEach(machine -> machine.delayLogWrites(20));
+        for (int round = 0; round < 12; round++) {
+            String node = "n" + round % 4;
+            assertThat(answer(send(node, "POST /v1/intake/checkouts/pause", "")).status())
+                    .isEqualTo(200);
+
+            String order = "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'s','amount':9}]}";
+            assertThat(answer(send(node, "PUT /v1/checkouts/c" + round + ' ' + order, ""))
+                            .status())
+                    .isEqualTo(503);
+            answer(send(node, "POST /v1/intake/checkouts/resume", ""));
+            time.passMs(2000);
+        }
+    }
+
     private Placement placement() {
         return world.placement().orElseThrow();
     }

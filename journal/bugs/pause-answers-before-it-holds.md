@@ -1,0 +1,15 @@
+# pause-answers-before-it-holds
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** With syncs of 20 ms, about one in six checkouts that were sent right after a pause's 200 was charged.
+
+**Cause.** A pause was answered once the answering node had it. The shards' leaders enforce it, and each went by the settings that it had saved.
+
+**Fix.** Leaders go by the newest settings that they have heard. A pause is answered once every member has those, or after 1.2 s if the silent ones are too few to go on alone, and gets 504 otherwise.
+
+**What is left.** A few nodes that are cut off from the rest, and hold most of a shard's replicas, go on taking work from the clients that reach them. A pause has no lease, since requests must flow while the directory is down.
+
+**Cost.** A pause takes a ping longer, and 1.2 s while a node is dead.
+
+**Test.** `LateCopiesTest.aPauseHoldsEverywhereOnceItIsAnswered`.
