@@ -10,8 +10,10 @@
 
 The script that first showed it still had 37 of 2,468 late, at up to 67 s. A refused capture went to the end of a queue half a minute long, so it now goes to the front.
 
-**Cost.** At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
+In another run one node never met enough refusals for a limit, since the other two had closed first, and 3,283 checkouts timed out. So `RefusalBursts` takes any sudden burst for a hint of the rate.
 
-**What is left.** A gateway that has refused nothing has shown no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
+**Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
 
-**Tests.** `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.
+**What is left.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
+
+**Tests.** `GatewayCapacityTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -45,10 +45,11 @@ final class AdaptiveRateLimit {
     private static final double MAX_CALM_STEP_PER_S = 8;
 
     private static final long LIFT_MS = 20_000;
+    private static final long FORGET_MS = 10 * LIFT_MS;
     private static final double DOUBLING_MS = 4000;
 
     /** A rate under this gives too few refusals to learn from. So its limit is lifted for a trial, less often each time. */
-    private static final double LOW_PER_S = 20;
+    static final double LOW_PER_S = 20;
 
     private static final long FIRST_TRIAL_MS = 10_000;
     private static final long LAST_TRIAL_MS = 160_000;
@@ -92,12 +93,14 @@ final class AdaptiveRateLimit {
      * doubling, so that polls neither come all at once nor stay slow. One refusal takes it back.
      */
     double capacityPerS() {
-        if (calmMs >= 10 * LIFT_MS) {
-            return Double.POSITIVE_INFINITY;
-        }
-        return isOn() || calmMs <= LIFT_MS
-                ? capacityPerS
-                : capacityPerS * StrictMath.pow(2, (calmMs - LIFT_MS) / DOUBLING_MS);
+        return isOn() && calmMs < FORGET_MS ? capacityPerS : faded(capacityPerS, calmMs);
+    }
+
+    /** What is left of a limit that showed this long ago. */
+    static double faded(double perS, long agoMs) {
+        return agoMs >= FORGET_MS
+                ? Double.POSITIVE_INFINITY
+                : perS * StrictMath.pow(2, Math.max(0, agoMs - LIFT_MS) / DOUBLING_MS);
     }
 
     void pass(long elapsedMs) {

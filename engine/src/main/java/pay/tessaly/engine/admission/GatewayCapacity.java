@@ -41,6 +41,7 @@ public final class GatewayCapacity {
     private static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
 
     private final AdaptiveRateLimit limit = new AdaptiveRateLimit();
+    private final RefusalBursts bursts = new RefusalBursts();
     private final GatewayBacklog backlog = new GatewayBacklog();
     private final CallQueue queue = new CallQueue();
     private final TokenBucket callTokens = new TokenBucket();
@@ -56,6 +57,9 @@ public final class GatewayCapacity {
 
     /** What the gateway has lately shown that it takes at most. Infinite if it has shown no limit. */
     private volatile double knownPerS = Double.POSITIVE_INFINITY;
+
+    /** The same, or failing that what a burst of refusals has hinted at. */
+    private volatile double crowdPerS = Double.POSITIVE_INFINITY;
 
     public GatewayCapacity(long nowMs) {
         updatedMs = nowMs;
@@ -105,6 +109,7 @@ public final class GatewayCapacity {
         advance(nowMs);
         backlog.add(counts);
         callTokens.take(-counts.unsent);
+        bursts.observe(counts.sent, counts.refused);
         limit.observe(counts.sent, counts.answered, counts.refused, waitS(Priority.AUTHORIZATION));
         publish();
     }
@@ -114,19 +119,21 @@ public final class GatewayCapacity {
         if (elapsedMs > 0) {
             updatedMs = nowMs;
             limit.pass(elapsedMs);
+            bursts.pass(elapsedMs);
             backlog.pass(elapsedMs);
             publish();
         }
         callTokens.refill(limit.perS(), elapsedMs);
         shareTokens.refill(SHARE * limit.perS(), elapsedMs);
         expiryTokens.refill(EXPIRY_SHARE * limit.perS(), elapsedMs);
-        crowdTokens.refill(CROWDED_SHARE * knownPerS, elapsedMs);
+        crowdTokens.refill(CROWDED_SHARE * crowdPerS, elapsedMs);
         pollTokens.refill(SHARE * limit.capacityPerS(), elapsedMs);
     }
 
     private void publish() {
         limited = limit.isOn();
         knownPerS = limited ? limit.perS() : limit.capacityPerS();
+        crowdPerS = Double.isFinite(knownPerS) ? knownPerS : bursts.perS();
         strained = limited || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
     }
 
@@ -161,12 +168,12 @@ public final class GatewayCapacity {
 
     /** Says why an order that allows a challenge is refused, or gives null. Its {@code timeoutMs} starts at the pass. */
     public @Nullable String whyCrowded(int captures, long timeoutMs, long nowMs) {
-        if (Double.isInfinite(knownPerS)) {
+        if (Double.isInfinite(crowdPerS)) {
             return null;
         }
         synchronized (this) {
             advance(nowMs);
-            if (crowd.hasRoom(knownPerS, Math.min(timeoutMs, FINAL_WITHIN_MS))) {
+            if (crowd.hasRoom(crowdPerS, Math.min(timeoutMs, FINAL_WITHIN_MS))) {
                 return null;
             }
             if (!crowdTokens.hasToken()) {

@@ -107,6 +107,39 @@ class GatewayCapacityTest {
         assertThat(capacity.takeSpare(Priority.VOID, 1, 0)).isOne();
     }
 
+    private void send100(int refused) {
+        loop.nowMs += 1000;
+        CallCounts counts = new CallCounts();
+        counts.sent = 100;
+        counts.answered = 100 - refused;
+        counts.refused = refused;
+        capacity.report(counts, loop.nowMs);
+    }
+
+    private @Nullable String whyCrowded() {
+        capacity.whyCrowded(4, TIMEOUT_MS, loop.nowMs);
+        return capacity.whyCrowded(4, TIMEOUT_MS, loop.nowMs);
+    }
+
+    @Test
+    void aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot() {
+        for (int i = 0; i < 2000; i++) {
+            capacity.crowd().join(4);
+        }
+        send100(0);
+        assertThat(whyCrowded()).isNull();
+
+        send100(5);
+        send100(0);
+        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+        assertThat(whyCrowded()).contains("3-D Secure");
+
+        for (int second = 0; second < 60; second++) {
+            send100(5);
+        }
+        assertThat(whyCrowded()).isNull();
+    }
+
     @Test
     void openCallsAreCapped() {
         open(249_999, Priority.CAPTURE, State.ACTIVE);
