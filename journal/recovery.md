@@ -78,7 +78,7 @@ It showed these mistakes in the first version:
 | A reversal that had failed after its checkout's end was sent again, though an operator may have paid that break by hand | It is a break again, unless the gateway shows a later attempt. A won dispute waits for the checkout's end likewise |
 | A leg whose failure had overtaken its success came back sold | A void with an undoing reason proves that no leg was |
 | The search stopped at the attempt that succeeded, and missed an earlier one that had failed late | Every attempt up to the last is read |
-| A void with another reason than the lost cluster's was rejected under its spoiled key, and took over a minute | Those keys are skipped |
+| A void with another reason than the lost cluster's was rejected under its spoiled key, and took over a minute | Those keys are skipped. Doing so only in the command that reinstates it missed a void that is decided later, in 1 seed of 450 |
 
 What leaves no trace can't be recovered: [a pending payout](bugs/resume-pays-beside-pending-payout.md), [a leg's cancel](bugs/canceled-leg-is-captured-after-restore.md),
 [a rejected order](bugs/restore-charges-a-rejected-order.md) and [a cancel whose void never left](bugs/restore-completes-unvoided-cancel.md).

@@ -16,6 +16,7 @@ final class CheckoutForm {
     private static final int HAS_RETURNS = 256;
     private static final int RESTORED = 1024;
     private static final int RESENT = 2048;
+    private static final int SKIPS_VOID_KEYS = 4096;
 
     private CheckoutForm() {}
 
@@ -35,6 +36,7 @@ final class CheckoutForm {
                         | (steps.challenge == null ? 0 : HAS_CHALLENGE)
                         | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS)
                         | (checkout.restores == 0 ? 0 : RESTORED)
+                        | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (checkout.resent ? RESENT : 0))
                 .number(checkout.unposted);
         out.number(checkout.deadlineMs - createdAtMs).number(checkout.changedAtMs - createdAtMs);
@@ -69,6 +71,7 @@ final class CheckoutForm {
         checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
         checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
         checkout.restores = (flags & RESTORED) != 0 ? in.count() : 0;
+        checkout.steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
         checkout.resent = (flags & RESENT) != 0;
         return checkout;
     }

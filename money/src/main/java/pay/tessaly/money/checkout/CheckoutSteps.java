@@ -22,6 +22,9 @@ public final class CheckoutSteps implements Encodable {
     private static final int STEPS_OF_THE_HOLD = 2;
     private static final int STEPS_OF_A_LEG = 2;
 
+    /** More than a lost cluster is likely to have spoiled. */
+    private static final int VOID_KEYS_SKIPPED = 8;
+
     private final String checkout;
     private final Order order;
 
@@ -40,6 +43,9 @@ public final class CheckoutSteps implements Encodable {
     /** The checkout's too, since it has the captures' amounts. The checkout stores both. */
     @Nullable
     PerLeg perLeg;
+
+    /** After a restore, a void's reason may differ from the lost cluster's. The gateway would reject it under a key that it has seen. */
+    boolean skipsVoidKeys;
 
     CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
         this.checkout = checkout;
@@ -140,6 +146,9 @@ public final class CheckoutSteps implements Encodable {
     }
 
     void open(Kind kind, int leg, long sinceMs, Context context) {
+        while (kind == Kind.VOID && skipsVoidKeys && voiding().attempt() < VOID_KEYS_SKIPPED) {
+            voiding().open(sinceMs);
+        }
         requireNonNull(find(kind, leg)).open(sinceMs);
         if (context.effects().areWanted()) {
             ifOpen(kind, leg, context.effects()::opened);

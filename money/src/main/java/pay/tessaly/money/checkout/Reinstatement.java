@@ -26,15 +26,13 @@ import pay.tessaly.money.saga.Step;
  * @param traces at most one for each step, apart from reversals
  */
 record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
-    /** More than the lost cluster is likely to have spoiled. */
-    private static final int VOID_KEYS_SKIPPED = 8;
-
     /** Takes the authorization and the captures. One with reversals is kept from ending, as by an entry, until {@link #end}. */
     void begin() {
         checkout.unposted += hasReversals() ? 1 : 0;
         Step authorization = steps().authorization();
         Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
         Trace voiding = find(Kind.VOID, NO_LEG);
+        steps().skipsVoidKeys = voiding == null;
         if (checkout.awaitsShopper() && traces.stream().allMatch(each -> each.equals(hold))) {
             // The wait has its own rules for how the shopper did.
             return;
@@ -216,13 +214,10 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     /**
      * Follows the late facts. A reversal that was never made leaves out what they have given the shopper back. If no void was
      * made, the reason may differ from the lost cluster's, and the gateway would reject it under a key that has stored an
-     * error. So those keys are skipped, which for a reversal is only the first, since later ones wait for the void.
+     * error. So a reversal's first key is skipped. Later ones had waited for the void.
      */
     void end() {
         boolean isUnvoided = find(Kind.VOID, NO_LEG) == null;
-        for (int keys = isUnvoided ? VOID_KEYS_SKIPPED : 0; keys > 0; keys--) {
-            settleUnmade(Kind.VOID, NO_LEG, Outcome.Result.KEY_DEAD);
-        }
         legs().forEach(leg -> {
             Step reversal = steps().reversal(leg);
             boolean isPending = traces.stream()

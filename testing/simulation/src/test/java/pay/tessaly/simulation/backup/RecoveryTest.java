@@ -160,6 +160,21 @@ class RecoveryTest {
     }
 
     @Test
+    void norDoTheyHoldUpAVoidThatIsDecidedLater() {
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.post("c/cancel");
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.post("c/legs/a/capture");
+        shop.post("c/legs/b/cancel");
+
+        assertThat(shop.call("GET", "/v1/checkouts/c?wait=9", "").text("status"))
+                .isEqualTo("completed");
+    }
+
+    @Test
     void withoutBoundsAnEmptySearchIsNotCalledProof() {
         shop.backUp();
         shop.world.machines().forEach(machine -> machine.declare(new GatewayProfile(30_000, 2000, true, false)));
