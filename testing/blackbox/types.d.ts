@@ -25,6 +25,7 @@ export type Body = {
 
 /** The fields that the check uses, of a resource, an account, a trial balance or a problem. */
 export type Answer = Body & {
+  decline_code?: string;
   status?: string;
   version?: number;
   reason?: string;

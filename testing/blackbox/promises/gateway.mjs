@@ -48,12 +48,17 @@ function checkoutIsTrue(facts, path, final) {
 }
 
 /**
- * What an operator ended must read `declined`. Anything else may only if the gateway declined it.
+ * What an operator ended must read `declined`. Anything else may only if the gateway declined it, or had
+ * charged its leg back before it was sent.
  * @param {Facts} facts @param {string} path @param {Answer} final
  */
-function isDeclineTrue(facts, path, { reason }) {
+function isDeclineTrue(facts, path, { reason, decline_code, seller }) {
   const [owner, , id] = path.split("/").slice(3);
   if (facts.evidence.ended?.includes(`${owner}/${id}`)) return reason === "declined";
+  if (decline_code === "charged_back") {
+    const captures = facts.moved(`/v1/checkouts/${owner}`, "capture").filter((each) => each.seller === seller);
+    return facts.operationsOf(path).length === 0 && captures.some((each) => facts.totalUnder(each, "chargeback") > 0);
+  }
   return reason !== "declined" || facts.operationsOf(path).some(({ status }) => status === "declined");
 }
 
