@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { api, base, inAnotherTab, otherNode, page, press, see, sell, simulate, until, visit } from "./browser.js";
 
 /** @param {string} seller */
@@ -120,6 +121,69 @@ export function exactlyOnceTests() {
     await press("Close");
     await api("PUT", "/v1/sandbox", { weather: "healthy" });
     assert.equal(await refundsOf("reopened"), 1);
+  });
+
+  for (const closes of [true, false]) {
+    test(`a dialog whose first read stalls pays nothing after another has paid, ${closes ? "closed" : "open"}`, async () => {
+      const id = `stalled-${closes}`;
+      await sell(id);
+      await visit(`sellers/${id}`);
+      /** @type {Promise<import("playwright-core").Route>} */
+      const heldUp = new Promise((hold) => page.route(/payouts\/console-/, hold, { times: 1 }));
+      await send("Pay out USD", "Pay out", "3");
+      const read = await heldUp;
+      if (closes) {
+        await press("Close");
+      }
+      await inAnotherTab(base, `sellers/${id}`, async (tab) => {
+        await send("Pay out USD", "Pay out", "3", tab);
+        await tab.getByRole("dialog").waitFor({ state: "detached" });
+      });
+      await read.abort();
+      if (closes) {
+        await sleep(2000);
+      } else {
+        await see("Nothing was sent");
+        await press("Close");
+      }
+      assert.equal(await payable(id), 700);
+    });
+  }
+
+  test("a payout whose answer release 0.3 lost is shown, and nothing is sent during the upgrade", async () => {
+    await sell("upgraded");
+    await api("PUT", "/v1/sellers/upgraded/payouts/payout-0a1b?wait=60", { currency: "USD", amount: 300 });
+    const session = await api("GET", "/v1/session");
+    const item = `tpay-doubt/${session.cluster}/payout/upgraded/USD`;
+    await page.evaluate((name) => localStorage.setItem(name, '{"id": "payout-0a1b"}'), item);
+    await visit("sellers/upgraded");
+    await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: undefined } }), {
+      times: 1,
+    });
+    await page.reload();
+    await send("Pay out USD", "Pay out", "3");
+    await see("until every node runs 0.4");
+    await page.reload();
+    await send("Pay out USD", "Pay out", "3");
+    await see("An earlier payout of $3.00 was made");
+    await see("Nothing was sent");
+    await press("Close");
+    assert.equal(await payable("upgraded"), 700);
+  });
+
+  test("an earlier refund that failed later is said to have", async () => {
+    await sell("returned");
+    await visit("checkouts/returned");
+    await loseAnswer(/refunds\/console-.*wait/);
+    await send("Refund", "Refund", "3");
+    await see("This refund may have gone through");
+    await press("Close");
+    const { entries } = await until("/v1/checkouts/returned/entries", (all) => all.entries.length === 3);
+    await simulate("failures", { operation: entries[2].gateway_operation });
+    await see("Failed later");
+    await press("Refund");
+    await see("An earlier refund of $3.00 failed later");
+    await press("Close");
   });
 
   test("a lost refund that failed is said to have failed, and the corrected one is made", async () => {

@@ -1,6 +1,6 @@
 // Everything that moves money.
 
-/** @import { Amount, Checkout, Leg, Run, Tally, Transfer } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Transfer } from "./types.js" */
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
 import { minorUnits, money, plural, words } from "./format.js";
@@ -28,9 +28,17 @@ async function outcome(noun, { amount, currency, status, reason = "" }, left) {
   return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
 }
 
-/** @type {(checkout: Checkout) => void} */
-export function refund({ id, legs, currency }) {
-  const once = new Once("refund", url`/v1/checkouts/${id}/refunds`, (saved) => `of ${money(saved.amount, currency)}`);
+/** @type {(checkout: Checkout, refunds: Refund[]) => void} */
+export function refund({ id, legs, currency }, refunds) {
+  const once = new Once(
+    "refund",
+    url`/v1/checkouts/${id}/refunds`,
+    (saved) => `of ${money(saved.amount, currency)}`,
+    (saved) =>
+      refunds.some((each) => each.id === saved.id && each.failed_late)
+        ? "failed later, and the shopper didn't get it"
+        : undefined,
+  );
   const sellers = choice(
     "Seller",
     "seller",
@@ -66,7 +74,13 @@ const reasonField = () => input("Reason (optional)", "reason", "", false);
 /** @param {Checkout} checkout */
 export function refundAll({ id, currency }) {
   const list = url`/v1/checkouts/${id}/full-refunds`;
-  const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`);
+  const once = new Once(
+    "refund",
+    list,
+    (saved) => `of all that remained, ${money(saved.amount, currency)},`,
+    ({ status }) =>
+      status === "failed" ? "was declined in whole or in part; the list of refunds shows which" : undefined,
+  );
   ask(
     {
       title: `Refund all that remains of ${id}`,

@@ -30,28 +30,46 @@ export class Once {
   #another;
   #number = 0;
   #wasSent = false;
+  /** @type {string[]} */
+  #oldItems = [];
 
   /**
    * @param {string} noun
    * @param {string} list the path that an id is added to
    * @param {(saved: T) => string} describe its terms, as in "of $5.00"
+   * @param {(saved: T) => string | undefined} [fateOf] where its status doesn't tell it all
    */
-  constructor(noun, list, describe) {
+  constructor(noun, list, describe, fateOf = () => undefined) {
+    this.fateOf = fateOf;
     this.noun = noun;
     this.list = list;
     this.describe = describe;
     this.answeredItem = `tpay-answered/${session.history}${list}`;
+    // What is answered while this dialog is open, in another, is news to this one.
+    this.answered = Number(localStorage.getItem(this.answeredItem));
     this.ready = this.#catchUp().catch(() => {});
   }
 
   /** A restore forgets some numbers that the gateway has seen, so each history has its own. @param {number} number */
   #pathOf = (number) => `${this.list}/console-${session.history}-${number}`;
 
-  /** @type {(number: number) => Promise<T | undefined>} */
-  #find = (number) =>
-    get(this.#pathOf(number)).catch((failure) =>
+  /** @param {number} number */
+  #find = (number) => this.#read(this.#pathOf(number));
+
+  /** @type {(path: string) => Promise<T | undefined>} */
+  #read = (path) =>
+    get(path).catch((failure) =>
       failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
     );
+
+  /** That release kept the random id of each request whose answer was lost. */
+  async #leftInDoubtByRelease03() {
+    const items = Object.keys(localStorage).filter((item) => item.startsWith(`tpay-doubt/${session.cluster}/`));
+    const ids = items.map((item) => JSON.parse(localStorage.getItem(item) ?? "{}").id);
+    const found = await Promise.all(ids.map((id) => this.#read(`${this.list}/${id}`)));
+    this.#oldItems = items.filter((_, index) => found[index]);
+    return found.filter((saved) => saved !== undefined);
+  }
 
   async #lastUsed() {
     let [used, free] = [0, 1];
@@ -68,11 +86,11 @@ export class Once {
   /** Takes the next free number, and shows the requests that are pending or whose answers this browser hasn't shown. */
   async #catchUp() {
     const last = await this.#lastUsed();
-    const answered = Number(localStorage.getItem(this.answeredItem));
-    const shown = [];
+    /** @type {T[]} */
+    const shown = await this.#leftInDoubtByRelease03();
     for (let number = last; number > Math.max(0, last - MAX_SHOWN); number--) {
       const saved = await this.#find(number);
-      if (saved && (number > answered || saved.status === "pending")) {
+      if (saved && (number > this.answered || saved.status === "pending")) {
         shown.push(saved);
       }
     }
@@ -88,7 +106,8 @@ export class Once {
 
   /** @param {T} saved */
   #noticeOf(saved) {
-    const fate = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
+    const usual = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
+    const fate = this.fateOf(saved) ?? usual;
     return notice(
       "warn",
       `An earlier ${this.noun} ${this.describe(saved)} ${fate}`,
@@ -98,11 +117,17 @@ export class Once {
 
   /** @type {(body: object, query?: string) => Promise<T>} */
   async send(body, query = "") {
+    if (!session.history) {
+      throw new Error(`a ${this.noun} could be made twice from here until every node runs 0.4; use the command tpay`);
+    }
     await this.ready;
     if (this.#number === 0) {
       await this.#catchUp();
     } else if (!this.#wasSent && (await this.#find(this.#number))) {
       return this.#refuseAfterOther();
+    }
+    if (!this.element.isConnected) {
+      throw new Error("the dialog was closed before anything was sent");
     }
     if (this.#another?.checked === false) {
       throw new Error(`nothing was sent; tick the box if you mean another ${this.noun}`);
@@ -128,7 +153,9 @@ export class Once {
       );
     }
     if (this.element.isConnected) {
+      this.answered = this.#number;
       localStorage.setItem(this.answeredItem, String(this.#number));
+      this.#oldItems.forEach((item) => localStorage.removeItem(item));
     }
     [this.#number, this.#wasSent] = [this.#number + 1, false];
     return saved;

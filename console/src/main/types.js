@@ -15,7 +15,7 @@
  * @property {string} key the key's name
  * @property {string} scope
  * @property {string} cluster
- * @property {string} history
+ * @property {string} [history]
  * @property {string} node
  * @property {boolean} sandbox
  * @property {Record<string, number>} minor_digits

@@ -115,8 +115,8 @@ function postings(entries) {
   );
 }
 
-/** @type {(checkout: Timeline) => Child} */
-const actions = (checkout) =>
+/** @type {(checkout: Timeline, refunds: Refund[]) => Child} */
+const actions = (checkout, refunds) =>
   (may("checkout") || may("support")) && [
     !checkout.per_leg && checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
     !checkout.per_leg &&
@@ -129,7 +129,7 @@ const actions = (checkout) =>
         "div.actions",
         {},
         button("Give back all", () => refundAll(checkout)),
-        button("Refund", () => refund(checkout)),
+        button("Refund", () => refund(checkout, refunds)),
       ),
   ];
 
@@ -163,7 +163,7 @@ export async function checkoutPage({ id, query }) {
     heading(
       [money(totalOf(checkout), checkout.currency), quiet(codeOf(checkout.currency)), badge(checkout.status)],
       code(checkout.id),
-      actions(checkout),
+      actions(checkout, list.refunds),
     ),
     h("div", {}, why(checkout), waitingRefunds(checkout, list.refunds)),
     section("Legs", null, legs(checkout, list.refunds)),

@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 final class CardNumbers {
     private static final int MIN_DIGITS = 12;
     private static final int MAX_DIGITS = 19;
-    private static final int MIN_GROUP_DIGITS = 3;
+    private static final int USUAL_DIGITS = 16;
+    private static final int GROUP_DIGITS = 4;
+    private static final int AMEX_FIRST_GROUPS_DIGITS = 10;
 
     /** A number, an expiry with a four-digit year, and a security code. */
     private static final int MAX_RUN_DIGITS = 26;
@@ -27,12 +29,21 @@ final class CardNumbers {
                     "[A-Za-z][A-Za-z0-9]*_[A-Za-z0-9_-]+",
                     "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}",
                     "(?=[0-9]*[A-Fa-f])([0-9a-f]{16}|\\p{XDigit}{24,})",
-                    "(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9]+)?",
+                    // After three groups of four, a year is a card's last group, and its expiry follows.
+                    "(?<![0-9]{4}.[0-9]{4}.[0-9]{4}.)(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9:.]+Z?)?",
+                    "[0-9]{1,3}\\.[0-9]{10,17}",
+                    "(?<=/)[0-9]{12,14}",
+                    // An IBAN, and a parcel's number at the US Postal Service.
+                    "[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?",
+                    "9[2-5][0-9]{2}( [0-9]{4}){4,5} [0-9]{2}",
                     "[0-9]{1,2}(?<mark>[-/.])[0-9]{1,2}\\k<mark>(19|20)?[0-9]{2}(?!\\k<mark>[0-9])",
                     "([01]?[0-9]|2[0-3]):[0-5][0-9](:[0-5][0-9]([.,][0-9]{1,9})?)?Z?",
                     DAY_MONTH + "(19|20)[0-9]{2}([0-9]{6})?",
                     "\\+[0-9]{1,15}")
             + ")(?![A-Za-z0-9])");
+
+    /** How a URL or JSON writes what stands between two groups. */
+    private static final Pattern ESCAPED = Pattern.compile("%2[0Dd]|\\\\[nrt]");
 
     private static final Pattern ISSUED = Pattern.compile(String.join(
             "|",
@@ -67,7 +78,8 @@ final class CardNumbers {
         if (!hasEnoughDigits(text)) {
             return false;
         }
-        for (List<String> groups : digitRuns(HARMLESS.matcher(text).replaceAll("x"))) {
+        for (List<String> groups : digitRuns(
+                HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll("x"))) {
             for (int first = 0; first < groups.size(); first++) {
                 if (startsWithCardNumber(groups.subList(first, groups.size()), isCard)) {
                     return true;
@@ -103,10 +115,10 @@ final class CardNumbers {
         return runs;
     }
 
-    /** A number stands in groups of three digits or more, but for its last. Or it is spelled out in ones or twos. */
+    /** A number stands in groups of four digits or a multiple, but for its last, or as 4, 6 and the rest. Or it is spelled out in ones or twos. */
     private static boolean startsWithCardNumber(List<String> groups, Predicate<String> isCard) {
         int firstSize = groups.getFirst().length();
-        boolean isSpelledOut = firstSize < MIN_GROUP_DIGITS;
+        boolean isSpelledOut = firstSize <= 2;
         StringBuilder digits = new StringBuilder();
         for (String group : groups) {
             if (digits.append(group).length() > MAX_RUN_DIGITS || (isSpelledOut && group.length() > firstSize)) {
@@ -115,7 +127,12 @@ final class CardNumbers {
             if (isCard.test(digits.toString()) || isRunTogether(digits.toString(), isCard)) {
                 return true;
             }
-            if (!isSpelledOut && group.length() < MIN_GROUP_DIGITS && digits.length() < MIN_DIGITS) {
+            boolean endsGroup = digits.length() % GROUP_DIGITS == 0
+                    || digits.length() > USUAL_DIGITS
+                    || (firstSize == GROUP_DIGITS
+                            && digits.length() == AMEX_FIRST_GROUPS_DIGITS
+                            && group.length() > GROUP_DIGITS);
+            if (!isSpelledOut && !endsGroup) {
                 return false;
             }
         }

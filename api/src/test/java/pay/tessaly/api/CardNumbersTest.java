@@ -8,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,10 @@ class CardNumbersTest {
                 "12284242424242424242",
                 "42424242424242421228123",
                 "3056 930902 5904",
+                "4189-1724-3535-2036-12-28",
+                "4533 0868 2385 2055/12/28",
+                "n=4242%204242%204242%204242",
+                "{\"n\": \"4242\\n4242\\n4242\\n4242\"}",
                 "4222222222222",
                 "6205 5000 0000 0000 004"
             })
@@ -103,12 +108,32 @@ class CardNumbersTest {
                 "ddMMyyyyHHmmss",
                 "ddMMyyyy-ddMMyyyy",
                 "yyyyMMdd HHmmss",
-                "'orders 4711 4712 4713' yyyy-MM-dd"
+                "yyyy-MM-dd'T'HH:mm:ss.SSS'624504+0100'",
+                "'orders 4711 4712' yyyy-MM-dd"
             })
     void noDateIsTakenForACardNumber(String form) {
         assertThat(LongStream.range(0, 20_000)
                         .mapToObj(step -> LocalDateTime.of(2026, 1, 1, 0, 0).plus(Duration.ofMillis(step * 7_654_321)))
                         .map(DateTimeFormatter.ofPattern(form, Locale.ROOT)::format))
+                .noneMatch(CardNumbers::occursIn);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GA1.2.#########.179#######",
+                "0.################",
+                "FR76 #### #### #### #### #### ###",
+                "9400 #### #### #### #### ##",
+                "https://shop.example/p/######/#######",
+                "gid://shopify/Order/#############",
+                "INV-2027-######-#######"
+            })
+    void ordinaryNumbersPass(String form) {
+        Random random = new Random(1);
+        Pattern digit = Pattern.compile("#");
+        assertThat(Stream.generate(() -> digit.matcher(form).replaceAll(_ -> Integer.toString(random.nextInt(10))))
+                        .limit(5000))
                 .noneMatch(CardNumbers::occursIn);
     }
 

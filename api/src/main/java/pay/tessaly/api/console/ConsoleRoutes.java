@@ -10,7 +10,9 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
@@ -43,16 +45,19 @@ public final class ConsoleRoutes {
     }
 
     private static void session(Exchange exchange, Node node, boolean sandbox) {
-        exchange.json(
-                200,
-                json -> json.writeStringProperty("key", exchange.keyName())
-                        .writeStringProperty("scope", exchange.key().scope().label())
-                        .writeStringProperty("cluster", exchange.placement().clusterName())
-                        .writeStringProperty("history", HexFormat.of().toHexDigits((int)
-                                exchange.placement().clusterId()))
-                        .writeStringProperty("node", node.self().name())
-                        .writeBooleanProperty("sandbox", sandbox)
-                        .writePOJOProperty("minor_digits", unusualMinorDigits()));
+        Placement placement = exchange.placement();
+        exchange.json(200, json -> {
+            json.writeStringProperty("key", exchange.keyName())
+                    .writeStringProperty("scope", exchange.key().scope().label())
+                    .writeStringProperty("cluster", placement.clusterName())
+                    .writeStringProperty("node", node.self().name())
+                    .writeBooleanProperty("sandbox", sandbox)
+                    .writePOJOProperty("minor_digits", unusualMinorDigits());
+            // An older node's console doesn't number its requests, so one that is sent again there would be made twice.
+            if (placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
+                json.writeStringProperty("history", HexFormat.of().toHexDigits((int) placement.clusterId()));
+            }
+        });
     }
 
     /** Browsers know how prices are usually shown, which for some currencies isn't ISO 4217's minor unit. */

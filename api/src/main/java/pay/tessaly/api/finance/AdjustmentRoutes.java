@@ -1,5 +1,7 @@
 package pay.tessaly.api.finance;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Exchange;
@@ -8,6 +10,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.journal.Account;
@@ -42,11 +45,16 @@ public final class AdjustmentRoutes {
         Split amount = Split.whole(body.amount("amount"));
         Entry entry =
                 new Entry(EntryKind.ADJUSTMENT, seller, body.currency("currency"), amount, "", id, "", adjustment);
-        Ledgers.write(
+        Shard shard = Ledgers.of(exchange, seller);
+        Ledgers.checkReason(
                 exchange,
-                Ledgers.of(exchange, seller),
-                new FinanceCommand.Adjust(entry),
-                answer -> show(exchange, seller, answer));
+                shard,
+                Subject.ADJUSTMENT.of(seller, id),
+                adjustment.reason(),
+                saved -> requireNonNull(PlacedEntry.read(saved).posted().entry().adjustment())
+                        .reason(),
+                () -> Ledgers.write(
+                        exchange, shard, new FinanceCommand.Adjust(entry), answer -> show(exchange, seller, answer)));
     }
 
     private static Account account(Fields body, String field, String seller) {

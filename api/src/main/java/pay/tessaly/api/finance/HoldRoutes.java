@@ -35,7 +35,14 @@ public record HoldRoutes(boolean forAll) {
 
     private void place(Exchange exchange) {
         String reason = Ledgers.reason(exchange.body(Set.of("reason")));
-        write(exchange, new FinanceCommand.PlaceHold(seller(exchange), id(exchange), reason, exchange.keyName()));
+        var place = new FinanceCommand.PlaceHold(seller(exchange), id(exchange), reason, exchange.keyName());
+        Ledgers.checkReason(
+                exchange,
+                shard(exchange),
+                Subject.HOLD.of(place.seller(), place.id()),
+                reason,
+                saved -> Hold.read(saved).reason(),
+                () -> write(exchange, place));
     }
 
     private void release(Exchange exchange) {

@@ -7,6 +7,7 @@ import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Valid;
 import pay.tessaly.base.Decoder;
@@ -65,8 +66,22 @@ final class Ledgers {
                         .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
             throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
         }
-        Valid.requireNoCardNumber("reason", reason);
         return reason;
+    }
+
+    /** @param savedReason reads it from what the query finds */
+    static void checkReason(
+            Exchange exchange,
+            Shard shard,
+            FinanceQuery query,
+            String reason,
+            Function<Decoder, String> savedReason,
+            Runnable then) {
+        new RulesForNew(exchange, shard, new Query.OfFinance(query))
+                .check(
+                        () -> Valid.requireNoCardNumber("reason", reason),
+                        saved -> savedReason.apply(saved).equals(reason),
+                        then);
     }
 
     /** Whether a parameter with two values has the second. */

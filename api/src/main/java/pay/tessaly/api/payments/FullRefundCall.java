@@ -8,6 +8,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -54,7 +55,7 @@ public final class FullRefundCall {
         Fields body = exchange.body(Set.of("seller", "refund_reason", "metadata"));
         String seller = body.has("seller") ? body.id("seller") : "";
         RefundNote note = Notes.ofRefund(exchange, body);
-        new RulesForNew(exchange, shard(), FullRefund.key(checkout, id))
+        new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
                 .check(
                         () -> Notes.requireNoCardNumber(note),
                         saved -> Notes.isSaved(

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -107,7 +108,8 @@ final class SagaCall<S extends Saga> {
 
     /** See {@link RulesForNew}. */
     void checkIfNew(Runnable rules, Predicate<S> isSame, Runnable then) {
-        new RulesForNew(exchange, shard, key).check(rules, saved -> isSame.test(reader.apply(key, saved)), then);
+        new RulesForNew(exchange, shard, new Query.Find(key, Query.Until.NOW, 0))
+                .check(rules, saved -> isSame.test(reader.apply(key, saved)), then);
     }
 
     void write(Command command) {

@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.Break;
@@ -45,7 +47,6 @@ final class BreakResolution {
         if (note.isBlank() || note.length() > MAX_NOTE_CHARS) {
             throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
         }
-        Valid.requireNoCardNumber("note", note);
         version = (int) body.whole("version", 1, Integer.MAX_VALUE, 0);
         direction = body.has("direction") ? direction(exchange, body) : null;
         boolean givesMoney = body.has("currency") || body.has("amount");
@@ -74,14 +75,26 @@ final class BreakResolution {
     }
 
     void run() {
+        new RulesForNew(exchange, id.shard(), new ReconcileQuery.FindBreak(id.number()))
+                .check(
+                        () -> Valid.requireNoCardNumber("note", note),
+                        saved -> breakIn(saved).note().equals(note),
+                        this::requireMoney);
+    }
+
+    private static Break breakIn(Decoder found) {
+        found.flag();
+        return Break.read(found);
+    }
+
+    private void requireMoney() {
         if (!moves(direction) || !currency.isEmpty()) {
             save();
             return;
         }
         // An unknown row's break never changes while it is open, so what is read here still holds at the commit.
         exchange.read(id.shard(), new ReconcileQuery.FindBreak(id.number()), answer -> {
-            answer.flag();
-            Break found = Break.read(answer);
+            Break found = breakIn(answer);
             if (found.isOpen() && found.difference().either().currency().isEmpty()) {
                 throw body.invalid("amount", "and currency must be given, since this row's can't be read");
             }

@@ -166,12 +166,12 @@ schemas:
       next: {type: string}
   Session:
     type: object
-    required: [key, scope, cluster, history, node, sandbox, minor_digits]
+    required: [key, scope, cluster, node, sandbox, minor_digits]
     properties:
       key: {type: string, description: "The key's name."}
       scope: {$ref: Scope}
       cluster: {type: string}
-      history: {type: string, description: The same at every node. A restore changes it.}
+      history: {type: string, description: The same at every node. A restore changes it. It is there once every node runs 0.4.}
       node: {$ref: Id}
       sandbox: {type: boolean}
       minor_digits: {type: object, additionalProperties: {type: integer}, description: For currencies without two.}

@@ -30,6 +30,7 @@ import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
 
 /**
  * Matches one shard's rows against its archive, in the leader's memory. A row and a record that agree cancel out.
@@ -282,6 +283,11 @@ final class Matching {
         }
         if (movement.type().isFailure() && ref != null) {
             return judgeFailure(row, ref);
+        }
+        Step step = movement.type().isUnknown() && ref != null ? books.stepOf(ref) : null;
+        if (step != null && step.isOpen()) {
+            // Only a row that waits keeps its call from being taken for one that made nothing.
+            return false;
         }
         if (movement.type().isLateFact()) {
             return judgeLateFact(straggler, ref);

@@ -2,6 +2,7 @@ package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -101,12 +102,16 @@ public final class AbsenceProof {
 
     /** The id of an operation that the feed has under the reference, or null. */
     public @Nullable String settledOperation() {
-        String reference = dispatcher.feed().references().reference(ref);
-        return dispatcher.feed().rowsOf(ref.owner()).stream()
-                .filter(row -> row.reference().equals(reference) && callOf(row) != null)
+        return rows().filter(row -> callOf(row) != null)
                 .map(row -> row.movement().id())
                 .findFirst()
                 .orElse(null);
+    }
+
+    private Stream<Settlements.Row> rows() {
+        String reference = dispatcher.feed().references().reference(ref);
+        return dispatcher.feed().rowsOf(ref.owner()).stream()
+                .filter(row -> row.reference().equals(reference));
     }
 
     /** After a look-up that was answered and empty: up to when it is known that nothing was made. */
@@ -120,7 +125,8 @@ public final class AbsenceProof {
         if (!CallSafety.movesMoney(ref.kind())) {
             return Long.MAX_VALUE;
         }
-        return settledOperation() != null
+        return rows().anyMatch(row ->
+                        callOf(row) != null || row.movement().type().isUnknown())
                 ? ShardFeed.NEVER
                 : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(gateway().placeOf(ref)));
     }

@@ -6,10 +6,13 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.StringArrayHandler;
 import java.io.ByteArrayInputStream;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.Settlements.Row;
 
@@ -21,10 +24,13 @@ final class FeedPage implements Iterator<Row> {
     private static final List<String> COLUMNS =
             List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
     private static final int MAX_REFERENCE_CHARS = 200;
+    private static final Pattern OWN_REFERENCE =
+            Pattern.compile("[0-9a-z-]{1,32}:[a-z]:[\\w.-]{1,64}:[\\w.-]{0,64}:[0-9]{1,9}");
 
     private final byte[] csv;
     private final long lastAskedSeq;
     private Iterator<String[]> records;
+    private String @Nullable [] ahead;
     private long seq;
     private int columns;
 
@@ -56,7 +62,7 @@ final class FeedPage implements Iterator<Row> {
                 }
                 columns = header.size();
             }
-            return records.hasNext();
+            return ahead != null || records.hasNext();
         } catch (CsvParseException _) {
             throw new MalformedException("row " + (seq + 1) + " isn't CSV");
         }
@@ -64,12 +70,15 @@ final class FeedPage implements Iterator<Row> {
 
     @Override
     public Row next() {
-        String[] cells = records.next();
+        String[] cells = take();
         seq++;
         if (FeedRows.wholeNumber(cells[0]) != seq) {
             throw new MalformedException("row " + seq + ": its seq is out of order");
         }
         boolean ranOn = spansLines(cells) && resumeAtNextRow(cells);
+        if (!ranOn) {
+            cells = withBrokenOffLines(cells);
+        }
         if (cells.length == columns && !ranOn) {
             return new Row(
                     seq,
@@ -90,7 +99,40 @@ final class FeedPage implements Iterator<Row> {
                         hasMoney ? cells[currency] : "",
                         hasMoney ? cells[currency + 1] : "",
                         "its cells don't fit the header: " + FeedRows.cut(line, MAX_REFERENCE_CHARS)),
-                "");
+                // While a call's row is here, nothing may conclude that the call made nothing.
+                OWN_REFERENCE
+                        .matcher(line)
+                        .results()
+                        .map(MatchResult::group)
+                        .findFirst()
+                        .orElse(""));
+    }
+
+    private String[] take() {
+        String[] taken = ahead != null ? ahead : records.next();
+        ahead = null;
+        return taken;
+    }
+
+    /** A line break that isn't quoted starts a line that is no row, and belongs to the cell before it. */
+    private String[] withBrokenOffLines(String[] start) {
+        String[] cells = start;
+        while (hasNext()) {
+            String[] line = take();
+            long number = FeedRows.wholeNumber(line[0]);
+            if (number == seq + 1 || (number > 0 && line.length >= columns)) {
+                ahead = line;
+                break;
+            }
+            if (cells.length >= columns && seq < lastAskedSeq && !hasNext()) {
+                throw new MalformedException("what follows row " + seq + " is no row");
+            }
+            String[] joined = Arrays.copyOf(cells, cells.length + line.length - 1);
+            System.arraycopy(line, 1, joined, cells.length, line.length - 1);
+            joined[cells.length - 1] += ' ' + line[0];
+            cells = joined;
+        }
+        return cells;
     }
 
     private static boolean spansLines(String[] cells) {

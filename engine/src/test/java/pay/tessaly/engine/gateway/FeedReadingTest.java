@@ -57,7 +57,14 @@ class FeedReadingTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "<html>down</html>", HEADER + "2,op,capture,r,,USD,5,t", HEADER + "1,op,capture,r,,USD,5"})
+            strings = {
+                "",
+                "<html>down</html>",
+                HEADER + "2,op,capture,r,,USD,5,t",
+                HEADER + "1,op,capture,r,,USD,5",
+                HEADER + "1,op,capture,r,,USD,5,t\nupstream error\n",
+                HEADER + "1,op,capture,r,,USD,5,t\n3,op,capture,r,,USD,5,t\n"
+            })
     void anOddPageIsNeverTakenForTheEndOfTheFeed(String page) {
         List<Iterator<Settlements.Row>> pages = new ArrayList<>();
         new HttpSettlements(answering(page), "key").read(0, 10, pages::add, _ -> {});
@@ -115,6 +122,22 @@ class FeedReadingTest {
                         """, 10))
                 .extracting(row -> row.movement().id() + ' ' + row.movement().net())
                 .containsExactly("a 0", "b 7", "c -5", "d -9");
+    }
+
+    @Test
+    void aLineBreakThatIsNotQuotedStaysInItsCell() {
+        assertThat(rowsOf("""
+                        1,a,fee,cards
+                        2027
+                        January,,USD,5,t
+                        2,b,fee,,,USD,7,Monday
+                        morning
+                        3,c,fee,,,USD,1
+                        2,t
+                        4,d,capture,r,,USD,9,t
+                        """, 10))
+                .extracting(row -> row.movement().id() + ' ' + row.movement().net())
+                .containsExactly("a -5", "b -7", "c 0", "d 9");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -47,6 +48,20 @@ class BreakResolutionTest {
         assertThat(resolve(open, out + ", 'currency': 'USD', 'amount': 125").text("code"))
                 .isEqualTo("already_resolved");
         assertThat(clearing("USD")).isEqualTo(1250);
+    }
+
+    @Test
+    @ExpectedToFail(value = "resolved-row-leaves-gateway-overdrawn", withExceptions = AssertionError.class)
+    void aResolvedRowCountsInItsGatewaysBalance() {
+        serveOnly("1,op,top_up,,,USD,5000\n");
+        resolve(openBreak(), "'resolution': 'write_off', 'direction': 'in'");
+        time.passMs(15_000);
+
+        assertThat(world.client()
+                        .get("/v1/reconciliation")
+                        .at("/feeds/0/balances")
+                        .toString())
+                .contains("5000");
     }
 
     @Test

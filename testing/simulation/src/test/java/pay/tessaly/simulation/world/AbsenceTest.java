@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
 
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +59,44 @@ class AbsenceTest extends DoubtWorld {
         time.passMs(57_000);
 
         expectEachOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s,t, noon", "10.00,t"})
+    void aRowThatIsNotUnderstoodStillShowsThatSomethingWasMade(String lastCells) {
+        time.passMs(100_000);
+        String before = world.gateway().settlements();
+        breach(FAR_BEHIND);
+        in(HIDDEN, this::payOut);
+        String[] row = world.gateway().settlements().substring(before.length()).split(",");
+        String bad = String.join(",", List.of(row).subList(0, 6)) + ',' + lastCells.formatted(row[6]) + '\n';
+        String header = before.lines().findFirst().orElseThrow() + '\n';
+        whileAllAreDown(() -> world.gateway().intercept(request -> {
+            Matcher page = Pattern.compile("/v1/settlements\\?after=([0-9]+)&limit=([0-9]+)")
+                    .matcher(request.target());
+            return !page.matches()
+                    ? null
+                    : new Response(
+                            200,
+                            Headers.NONE,
+                            (before + bad)
+                                    .lines()
+                                    .skip(1 + Long.parseLong(page.group(1)))
+                                    .limit(Long.parseLong(page.group(2)))
+                                    .collect(Collectors.joining("\n", header, "\n"))
+                                    .getBytes(UTF_8));
+        }));
+        time.passMs(110_000);
+
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    /** The nodes forget the rows that they had read. */
+    private void whileAllAreDown(Runnable meanwhile) {
+        world.machines().forEach(Machine::kill);
+        meanwhile.run();
+        world.machines().forEach(Machine::start);
     }
 
     @Test

@@ -12,7 +12,9 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.LedgerCommand;
 
 /** What a request's rules mean for requests that an earlier release took, or can't take. */
 class RepeatedRequestTest {
@@ -46,6 +48,38 @@ class RepeatedRequestTest {
                 .isEqualTo(422);
         assertThat(world.client().await("PUT", "/v1/checkouts/new", body).status())
                 .isEqualTo(422);
+    }
+
+    @Test
+    void soCanAHold() {
+        World world = foundedAt(FeatureLevel.LATEST);
+        var place = new FinanceCommand.PlaceHold("s", "old", "4242424242424242", "admin");
+        Reactor reactor = world.anyMachine().node().reactors().getFirst();
+        int shard = reactor.view().placement().owner(ShardKinds.LEDGER, "s").id();
+        reactor.loop().execute(() -> reactor.router().write(shard, new LedgerCommand.OfFinance(place), _ -> {}));
+        time.passMs(3000);
+
+        String body = "{\"reason\": \"4242424242424242\"}";
+        assertThat(world.client()
+                        .await("PUT", "/v1/sellers/s/payout-holds/old", body)
+                        .status())
+                .isEqualTo(200);
+        assertThat(world.client()
+                        .await("PUT", "/v1/sellers/s/payout-holds/new", body)
+                        .status())
+                .isEqualTo(422);
+    }
+
+    @Test
+    void aRuleThatAnOlderNodeMayLackRefusesNothingForGood() {
+        World world = foundedAt(FeatureLevel.V0_3);
+        List<Reply> replies = new ArrayList<>();
+
+        world.client().call("PUT", "/v1/checkouts/c", ORDER.formatted("USD", "card:4242424242424242"), replies::add);
+        time.passMs(3000);
+
+        assertThat(replies).extracting(Reply::status).containsExactly(503);
+        assertThat(world.client().await("GET", "/v1/checkouts/c", "").status()).isEqualTo(404);
     }
 
     @Test
