@@ -3,6 +3,7 @@ package pay.tessaly.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -55,6 +56,14 @@ public final class Backup {
 
     public Manifest into(Path folder) throws IOException {
         requireNew(folder);
+        try {
+            return write(folder);
+        } catch (UncheckedIOException e) {
+            throw new CommandFailure("the backup failed: can't write to " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    private Manifest write(Path folder) throws IOException {
         Disk disk = create(folder);
         Manifest manifest;
         try {
@@ -105,7 +114,7 @@ public final class Backup {
     /** Only its owner may read it, since it holds payment tokens. */
     static Disk create(Path folder) throws IOException {
         Files.setPosixFilePermissions(Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
-        return new FileDisk(folder);
+        return FileDisk.failingWhenFull(folder);
     }
 
     private byte[] image(Manifest.Part part) {

@@ -1,20 +1,40 @@
 package pay.tessaly.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cluster.host.Disk;
 
 class BackupTest {
+    /** The link comes after the folder is opened, which sets the permissions of all that is in it. */
+    @Test
+    void aWriteToAFullVolumeFails(@TempDir Path folder) throws IOException {
+        Disk disk = Backup.create(folder);
+        Files.createSymbolicLink(folder.resolve("history"), Path.of("/dev/full"));
+        Disk.File file = disk.open("history");
+
+        assertThat(CompletableFuture.runAsync(() -> file.write(0, new byte[1], 1)))
+                .failsWithin(Duration.ofSeconds(20))
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(UncheckedIOException.class);
+    }
+
     @Test
     void itMovesOnFromANodeThatDoesNotAnswer(@TempDir Path folder) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -49,20 +49,29 @@ public final class FileDisk implements Disk {
     /** Null if the folder is only read. */
     private final @Nullable FileLock lock;
 
+    private final boolean waitsForRoom;
+
     private volatile LongConsumer syncObserver = _ -> {};
     private volatile long freeBytes;
     private volatile long freeBytesAtNs = System.nanoTime() - 2 * SECOND_NS;
 
+    /** For a node: a write to a full volume waits until there is room. */
     public FileDisk(Path folder) {
-        this(folder, true);
+        this(folder, true, true);
+    }
+
+    /** For a command: a write to a full volume fails. */
+    public static FileDisk failingWhenFull(Path folder) {
+        return new FileDisk(folder, true, false);
     }
 
     /** Takes no lock and makes no file, so the folder may be on a read-only volume. */
     public static FileDisk readOnly(Path folder) {
-        return new FileDisk(folder, false);
+        return new FileDisk(folder, false, false);
     }
 
-    private FileDisk(Path folder, boolean writable) {
+    private FileDisk(Path folder, boolean writable, boolean waitsForRoom) {
+        this.waitsForRoom = waitsForRoom;
         root = folder.toAbsolutePath();
         makeFolders(root);
         volume = io(() -> Files.getFileStore(root));
@@ -173,8 +182,9 @@ public final class FileDisk implements Disk {
             try {
                 return io(write);
             } catch (UncheckedIOException failure) {
-                if (io(volume::getUsableSpace) > FULL_BYTES
-                        && !String.valueOf(failure.getMessage()).contains("No space left")) {
+                if (!waitsForRoom
+                        || (io(volume::getUsableSpace) > FULL_BYTES
+                                && !String.valueOf(failure.getMessage()).contains("No space left"))) {
                     throw failure;
                 }
                 waitForRoom();
