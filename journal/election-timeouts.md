@@ -30,4 +30,4 @@ log writes of over a second. The traces showed two causes:
 After both, 0 of 150 seeds failed. The two weren't measured apart. Planted, the fixed timeout and the impatient leader
 each fail at seed 2.
 
-**Limit.** When a round takes over 600 ms the leader holds its lease only between writes, so gateway calls wait for a lull.
+A round that took longer than the lease left none, until leaders got [renewals of their own](bugs/slow-disks-keep-leader-from-gateway.md).

@@ -71,6 +71,7 @@ public final class Consensus {
     private final Following following;
     private final Voting voting;
     private final Patience patience;
+    private final Confirmations renewals;
     private LogPosition inherited = LogPosition.EMPTY;
 
     public Consensus(int replicaId, int replicas, Loop loop, ShardLog log, Owner owner) {
@@ -85,6 +86,7 @@ public final class Consensus {
         following = new Following(member, loop, log, owner::fellBehind);
         voting = new Voting(member, loop, log, owner, elections, following);
         patience = new Patience(loop, replication::keepHeardWithin);
+        renewals = new Confirmations(replicas);
     }
 
     private long leaderSilentMs() {
@@ -155,6 +157,13 @@ public final class Consensus {
         replication.confirm(task);
     }
 
+    /** Runs the task once a majority has renewed this leader's lease, or never. It waits for no disk, and needs V0_4. */
+    public void renew(Runnable task) {
+        renewals.add(task);
+        Renewal request = new Renewal(member.self(), log.term(), false, renewals.newest());
+        member.others().filter(member::counts).forEach(follower -> member.transmit(follower, request, 0));
+    }
+
     /**
      * If the successor doesn't take over, this leader commits an empty entry. That starts its next term as leader, and leaves
      * the successor's log too short to win with if the request reaches it late.
@@ -178,6 +187,12 @@ public final class Consensus {
             case InstallSnapshotRequest request -> following.receive(from, request);
             case AppendEntriesSuccessResponse response -> replication.receive(from, response);
             case AppendEntriesFailureResponse response -> replication.receive(from, response);
+            case Renewal request when !request.isAnswer() -> following.receive(from, request);
+            case Renewal answer -> {
+                if (member.leadsIn(answer.term()) && member.counts(from)) {
+                    renewals.onAnswer(from, answer.number());
+                }
+            }
             default -> voting.receive(from, message);
         }
     }
@@ -218,6 +233,7 @@ public final class Consensus {
                 followers.startListening(loop.nowMs());
             }
             replication.reset();
+            renewals.clear();
             if (isLeader()) {
                 patience.onElected(elections.tookMs());
             } else {

@@ -74,6 +74,14 @@ final class Following {
         }
     }
 
+    void receive(int from, Renewal request) {
+        if (request.term() == log.term() && member.leader() == from) {
+            followedMs = loop.nowMs();
+            member.noteLeaderHeard();
+            member.transmit(from, new Renewal(member.self(), log.term(), true, request.number()), 0);
+        }
+    }
+
     void send(int to, AppendEntriesSuccessResponse response) {
         member.transmitWhenDurable(to, response);
         isFailing = false;

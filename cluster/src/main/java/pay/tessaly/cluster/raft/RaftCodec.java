@@ -38,6 +38,7 @@ final class RaftCodec {
     private static final int VOTE = 6;
     private static final int VOTED = 7;
     private static final int TAKE_OVER = 8;
+    private static final int RENEWAL = 9;
 
     private RaftCodec() {}
 
@@ -89,6 +90,7 @@ final class RaftCodec {
             case VoteResponse m -> out.number(VOTED).flag(m.isGranted());
             case TriggerLeaderElectionRequest m ->
                 out.number(TAKE_OVER).number(m.getLastLogTerm()).number(m.getLastLogIndex());
+            case Renewal m -> out.number(RENEWAL).flag(m.isAnswer()).number(m.number());
             default -> throw new IllegalArgumentException("never sent: " + message);
         }
     }
@@ -143,6 +145,7 @@ final class RaftCodec {
                         .setLastLogTerm(in.count())
                         .setLastLogIndex(in.number())
                         .build();
+            case RENEWAL -> new Renewal(from, term, in.flag(), in.number());
             default -> throw MalformedException.unknown("Raft message", tag);
         };
     }

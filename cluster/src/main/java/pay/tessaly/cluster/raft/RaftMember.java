@@ -156,6 +156,11 @@ final class RaftMember {
         node.handle(message);
     }
 
+    /** The library then helps elect nobody for the heartbeat timeout, as after an append. */
+    void noteLeaderHeard() {
+        node.leaderHeartbeatReceived();
+    }
+
     void replicate(byte[] batch) {
         node.replicate(new KeptBatches.Payload(batch));
     }

@@ -66,6 +66,7 @@ final class ProposalBatcher implements Leader {
     private final long firstEntry;
     private long lastEntry;
     private long confirmedMs;
+    private long lastCommitTookMs;
     private long countedSinceMs;
     private int calls;
     private boolean busy;
@@ -249,6 +250,7 @@ final class ProposalBatcher implements Leader {
         lastEntry = item.position().index();
         Round round = committing.element();
         renewLease(round);
+        lastCommitTookMs = loop.nowMs() - round.sentMs;
         if (round.batch == null) {
             marking = false;
         } else {
@@ -292,8 +294,23 @@ final class ProposalBatcher implements Leader {
             calls = 0;
             countedSinceMs = loop.nowMs();
         }
+        renewBesideSlowRounds();
         leaderRole.tick();
         sendSoon();
+    }
+
+    /**
+     * Rounds that follow each other and take over half a lease leave gaps in it, and those that take a whole one leave nothing.
+     * A round that sticks after quick ones gets no renewal, since that would put off the election of a successor.
+     */
+    private void renewBesideSlowRounds() {
+        long sentMs = loop.nowMs();
+        if (lastCommitTookMs > Consensus.LEASE_MS / 2
+                && inFlight() > 0
+                && sentMs - confirmedMs > Consensus.LEASE_MS / 3
+                && view.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+            consensus.renew(() -> confirmedMs = Math.max(confirmedMs, sentMs));
+        }
     }
 
     /** Stops sending rounds, and runs the task once none is in flight. The task must end this spell. */

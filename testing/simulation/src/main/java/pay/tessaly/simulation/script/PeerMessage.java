@@ -25,6 +25,7 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         VOTE,
         VOTED,
         TAKE_OVER,
+        RENEWAL,
         PROBE,
         REPORT,
         LEAVING,
