@@ -16,7 +16,7 @@ last breaks the right side, and the ledger later swallows new entries as duplica
 | Record the entries in transit, as Chandy and Lamport do | No delay, but the restore would have to run the ledger's state machine offline. Not built |
 | **Hold the drops**: checkout leaders go on sending but drop nothing; then copy the ledger, then them | Chosen. It needs no stored state and one test for each acknowledged batch |
 
-The hold is in one leader's memory and lasts two seconds at most. A leader without the unbroken hold refuses to give an
+The hold is in one leader's memory and lasts two seconds at most, or [longer after a slow try](bugs/backup-fails-on-slow-disks.md). A leader without the unbroken hold refuses to give an
 image, and the backup starts again. The leader chooses the hold's token, since with the caller's id a resent request
 could start a new hold after the ledger had been copied. Histories only grow and are equal on all replicas, so they are
 fetched afterwards, from any replica, up to the image's position.

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Backup and restore.
-plant no-backup-hold restore backup/BackupBarrier 'return !holdsUntilMs.isEmpty();' 'return false;'
+plant no-backup-hold restore backup/BackupBarrier 'return !holds.isEmpty();' 'return false;'
 plant copy-acts-unpromoted promotion backup/RestoredSettings 'for (Intake kind : Intake.values())' 'for (Intake kind : new Intake[] {Intake.PAYOUTS, Intake.REFUNDS})'
 plant webhook-after-restore promotion events/WebhookSuspension '!isSuspended(webhook, placement) &&' ''
 plant lost-cursor promotion api/Cursor 'survives.test(this, point)' true

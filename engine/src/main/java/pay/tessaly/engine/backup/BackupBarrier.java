@@ -23,7 +23,12 @@ import pay.tessaly.money.saga.Reply;
  */
 public final class BackupBarrier {
     /** Checkouts can't complete meanwhile, so a backup that stalls is given up. */
-    private static final long MAX_HOLD_MS = 2000;
+    private static final long USUAL_HOLD_MS = 2000;
+
+    /** For the try that follows a slow one. A backup's command waits 15 s for the whole cut. */
+    private static final long MAX_HOLD_MS = 12_000;
+
+    private static final long REMEMBER_MS = 60_000;
 
     private static final long KEEP_UNREAD_MS = 600_000;
     private static final long KEEP_READ_MS = 15_000;
@@ -54,12 +59,17 @@ public final class BackupBarrier {
 
     private record Kept(Taken taken, byte[] image, long untilMs) {}
 
+    private record Hold(long sinceMs, long untilMs) {}
+
     private final Loop loop;
     private final Leader leader;
     private final Archive archive;
     private final boolean needsHold;
-    private final Map<Long, Long> holdsUntilMs = new HashMap<>();
+    private final Map<Long, Hold> holds = new HashMap<>();
+    private final Map<Long, Hold> lapsed = new HashMap<>();
     private final LinkedHashMap<Long, Kept> kept = new LinkedHashMap<>();
+    private long holdMs = USUAL_HOLD_MS;
+    private long measuredMs;
 
     public BackupBarrier(Loop loop, Leader leader, Archive archive, boolean needsHold) {
         this.loop = loop;
@@ -69,7 +79,7 @@ public final class BackupBarrier {
     }
 
     public boolean isHolding() {
-        return !holdsUntilMs.isEmpty();
+        return !holds.isEmpty();
     }
 
     /**
@@ -80,7 +90,7 @@ public final class BackupBarrier {
         return switch (query.step()) {
             case HOLD -> {
                 long token = loop.random().nextLong(Long.MAX_VALUE);
-                holdsUntilMs.put(token, loop.nowMs() + MAX_HOLD_MS);
+                holds.put(token, new Hold(loop.nowMs(), loop.nowMs() + holdMs));
                 yield ok(out -> out.number(token));
             }
             case TAKE -> take(query.id());
@@ -91,7 +101,7 @@ public final class BackupBarrier {
     private Answer take(long id) {
         Kept cut = kept.get(id);
         if (cut == null) {
-            if (needsHold && holdsUntilMs.remove(id) == null) {
+            if (needsHold && !endHold(id)) {
                 return Answer.unavailable("a shard changed its leader or was slow while the backup began");
             }
             byte[] image = leader.image();
@@ -102,6 +112,17 @@ public final class BackupBarrier {
             }
         }
         return ok(cut.taken);
+    }
+
+    /** Returns whether it was unbroken. Either way it shows how long a cut takes, and the next hold allows for twice that. */
+    private boolean endHold(long token) {
+        Hold unbroken = holds.remove(token);
+        Hold hold = unbroken == null ? lapsed.remove(token) : unbroken;
+        if (hold != null) {
+            measuredMs = loop.nowMs();
+            holdMs = Math.clamp(2 * (measuredMs - hold.sinceMs), USUAL_HOLD_MS, MAX_HOLD_MS);
+        }
+        return unbroken != null;
     }
 
     private Answer read(long id, int from) {
@@ -122,7 +143,16 @@ public final class BackupBarrier {
 
     public void tick() {
         long nowMs = loop.nowMs();
-        holdsUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
+        holds.forEach((token, hold) -> {
+            if (nowMs >= hold.untilMs) {
+                lapsed.put(token, hold);
+            }
+        });
+        holds.keySet().removeIf(lapsed::containsKey);
+        lapsed.values().removeIf(hold -> nowMs >= hold.untilMs + REMEMBER_MS);
+        if (nowMs >= measuredMs + REMEMBER_MS) {
+            holdMs = USUAL_HOLD_MS;
+        }
         kept.values().removeIf(cut -> nowMs >= cut.untilMs);
     }
 }
