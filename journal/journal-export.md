@@ -18,4 +18,4 @@
 
 With `--from` it now starts a day before the period, and reads older entries only if some row has no posting by then. It always reads
 on to the present, since a break can correct an operation much later. It no longer sees a second, much older posting of an operation that agrees;
-the check of that older period does.
+the check of that older period does. [That saving was later undone](bugs/checks-miss-old-and-pending-entries.md).

@@ -43,4 +43,4 @@ The suites `pending`, `pending-upgrade` and `pending-splits` replay the journal,
 Each of eight planted bugs is found by the first seed. A ninth wasn't in 400 seeds: a ledger shard that takes a deferred sale just before its own
 upgrade. That window is too short, so only a unit test holds the rule.
 
-`verify` recomputes the pending account like any other. It doesn't compare that with the legs' own records; the simulation does.
+`verify` recomputes the pending account like any other. [Since 0.4](bugs/checks-miss-old-and-pending-entries.md) it also compares that with the legs' own records.

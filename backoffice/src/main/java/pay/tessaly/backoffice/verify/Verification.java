@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -17,6 +18,7 @@ import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Snapshot;
 import pay.tessaly.engine.query.Head;
 import pay.tessaly.money.journal.JournalCheck;
+import pay.tessaly.money.pending.FundsCheck;
 
 /**
  * Checks one shard's replicas in turn, each against a snapshot of itself. Under load the snapshots are of different
@@ -29,7 +31,7 @@ final class Verification {
     private static final long PAUSE_MS = 1;
     private static final long WAIT_MS = 20;
 
-    /** The recomputed accounts take one part in this many of the heap. */
+    /** The recomputed accounts take one part in this many of the heap, and so do the pending legs. */
     private static final int HEAP_SHARE = 10;
 
     /** A replica that doesn't answer while its seat moves is asked again, at whichever node then has the seat. */
@@ -44,6 +46,8 @@ final class Verification {
     }
 
     private record Subject(RemoteReplica replica, Seat seat, Snapshot snapshot) {}
+
+    private record Checks(JournalCheck journal, FundsCheck funds) {}
 
     private record Witness(String name, String hash) {}
 
@@ -130,7 +134,8 @@ final class Verification {
         Subject subject = unchecked.poll();
         if (subject != null) {
             long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
-            fetch(subject, new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes), Records.START);
+            JournalCheck journal = new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes);
+            fetch(subject, new Checks(journal, new FundsCheck(maxBytes)), Records.START);
             return;
         }
         if (head.entries() < earlier.entries()) {
@@ -139,21 +144,22 @@ final class Verification {
         stop();
     }
 
-    private void fetch(Subject subject, JournalCheck check, long from) {
+    private void fetch(Subject subject, Checks checks, long from) {
         if (from >= subject.snapshot.historyEnd()) {
-            compare(subject, check);
+            compare(subject, checks);
             return;
         }
         subject.replica.history(from, bytes -> {
             if (bytes == null || bytes.length == 0) {
                 onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
             } else {
-                later(() -> read(subject, check, new Records(bytes, from)));
+                later(() -> read(subject, checks, new Records(bytes, from)));
             }
         });
     }
 
-    private void read(Subject subject, JournalCheck check, Records records) {
+    private void read(Subject subject, Checks checks, Records records) {
+        JournalCheck check = checks.journal;
         long before = check.entries();
         int left = STEP_ITEMS;
         for (; left > 0 && records.position() < subject.snapshot.historyEnd(); left--) {
@@ -161,26 +167,30 @@ final class Verification {
             if (item == null) {
                 break;
             }
+            checks.funds.add(item);
             check.add(item);
         }
         entriesRead += check.entries() - before;
         if (left == 0) {
-            later(() -> read(subject, check, records));
+            later(() -> read(subject, checks, records));
         } else {
-            fetch(subject, check, records.position());
+            fetch(subject, checks, records.position());
         }
     }
 
-    private void compare(Subject subject, JournalCheck check) {
+    private void compare(Subject subject, Checks checks) {
+        JournalCheck check = checks.journal;
         if (!check.compareState(STEP_ITEMS)) {
-            later(() -> compare(subject, check));
+            later(() -> compare(subject, checks));
             return;
         }
-        if (check.startNextPass()) {
-            later(() -> fetch(subject, check, Records.START));
+        boolean fundsNeedPass = checks.funds.startNextPass();
+        if (check.startNextPass() || fundsNeedPass) {
+            later(() -> fetch(subject, checks, Records.START));
             return;
         }
-        check.faults().forEach(fault -> faults.add(subject.seat.name() + ": " + fault));
+        Stream.concat(check.faults().stream(), checks.funds.faults().stream())
+                .forEach(fault -> faults.add(subject.seat.name() + ": " + fault));
         check.heads().forEach((entries, hash) -> {
             Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.seat.name(), hash));
             if (!first.hash.equals(hash)) {

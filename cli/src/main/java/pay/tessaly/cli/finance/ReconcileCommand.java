@@ -40,7 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ReconcileCommand extends RemoteCommand implements Callable<Integer> {
     private static final int MAX_BREAKS_SHOWN = 100;
 
-    /** The journal is read from this long before the period, since the gateway's days needn't be those of UTC. */
+    /** Every posting is kept from this long before the period, since the gateway's days needn't be those of UTC. */
     private static final Duration MARGIN = Duration.ofDays(1);
 
     @Parameters(
@@ -123,7 +123,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                 remote().get("/v1/reconciliation/breaks", fields("limit", MAX_BREAKS_SHOWN))
                         .path("breaks"));
         if (fileRows != null) {
-            report.set("file", compare(fileRows));
+            report.set("file", compare(fileRows, remote()));
         }
         boolean agree = report.path("current").asBoolean()
                 && report.path("totals_match").asBoolean()
@@ -158,10 +158,16 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         }
     }
 
-    private JsonNode compare(Spool spool) throws InterruptedException, IOException {
+    JsonNode compare(Spool spool, Remote remote) throws InterruptedException, IOException {
         Progress entries = new Progress("%,d entries read from the journal");
         Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
-        JournalShares journal = new JournalShares(remote(), start, null);
+        if (start != null) {
+            new JournalShares(remote, null, start).readOn(entry -> {
+                ClearingPosting.forEachIn(entry, from, before, spool::addIfInFile);
+                entries.step();
+            });
+        }
+        JournalShares journal = new JournalShares(remote, start, null);
         journal.readOn(entry -> {
             ClearingPosting.forEachIn(entry, from, before, spool::add);
             entries.step();
@@ -172,26 +178,23 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             ClearingPosting.forEachIn(entry, Instant.MAX, Instant.MAX, check::addPosting);
             entries.step();
         };
-        if (start != null && check.lacksPostings()) {
-            new JournalShares(remote(), null, start).readOn(addIfKnown);
-        }
         for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
             if (Set.of("pending", "requires_action", "authorized", "compensating")
-                    .contains(statusOf(saga.getValue()))) {
+                    .contains(remote.find(saga.getValue()).path("status").asString(""))) {
                 check.excuse(saga.getKey());
             }
         }
         // A saga that ended after its shard was read has its entries there by now.
         journal.readOn(addIfKnown);
-        remote().pages(
-                        "/v1/late-facts",
-                        fields(),
-                        page -> page.json().path("late_facts").forEach(check::addLateFact));
+        remote.pages(
+                "/v1/late-facts",
+                fields(),
+                page -> page.json().path("late_facts").forEach(check::addLateFact));
         if (check.needsBreaks()) {
-            remote().pages(
-                            "/v1/reconciliation/breaks",
-                            fields("status", "all"),
-                            page -> page.json().path("breaks").forEach(check::addBreak));
+            remote.pages(
+                    "/v1/reconciliation/breaks",
+                    fields("status", "all"),
+                    page -> page.json().path("breaks").forEach(check::addBreak));
         }
         return JsonMapper.shared()
                 .valueToTree(fields(
@@ -201,10 +204,6 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                         check.inFlight(),
                         "differences",
                         check.differences()));
-    }
-
-    private String statusOf(String saga) throws InterruptedException {
-        return remote().find(saga).path("status").asString("");
     }
 
     private void print(JsonNode report) {

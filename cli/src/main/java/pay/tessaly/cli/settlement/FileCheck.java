@@ -139,12 +139,6 @@ public final class FileCheck {
         }
     }
 
-    /** Whether nothing of the journal so far is about some row. */
-    public boolean lacksPostings() {
-        return byOperation.values().stream()
-                .anyMatch(sides -> sides.rows > 0 && sides.inLedger.isEmpty() && sides.ledgerType.isEmpty());
-    }
-
     /** Whether some row isn't accounted for. A break's entries don't show the type of its row, nor that it moved nothing. */
     public boolean needsBreaks() {
         return byOperation.values().stream().anyMatch(sides -> sides.rows > 0 && sides.differ());

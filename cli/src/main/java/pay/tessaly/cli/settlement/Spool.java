@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import pay.tessaly.base.Decoder;
@@ -29,9 +30,13 @@ public final class Spool implements Closeable {
     private static final int BUFFER_BYTES = 32 << 10;
     private static final int END = -1;
 
+    /** 16 MB, which lets few other operations pass for those of a file of 10 million rows. */
+    private static final int FILTER_BITS = 1 << 27;
+
     private final Path folder = Files.createTempDirectory("tpay-reconcile");
     private final List<DataOutputStream> partitions = new ArrayList<>();
     private final Encoder item = new Encoder();
+    private final BitSet inFile = new BitSet();
 
     /** @param fileBytes the size of the settlement file */
     public Spool(long fileBytes) throws IOException {
@@ -48,6 +53,7 @@ public final class Spool implements Closeable {
     }
 
     public void add(SettlementFile.Row row) {
+        inFile.set(HashRange.of(row.id(), FILTER_BITS));
         item.clear().flag(true).number(row.line()).text(row.id()).text(row.type());
         append(row.id(), item.text(row.reference()).text(row.currency()).number(row.net()));
     }
@@ -56,6 +62,13 @@ public final class Spool implements Closeable {
     public void add(ClearingPosting posting) {
         item.clear().flag(false).text(posting.operation()).text(posting.type()).text(posting.currency());
         append(posting.operation(), item.number(posting.net()).flag(posting.due()));
+    }
+
+    /** For a posting that isn't due. Call it after the last row, and before the postings that are. */
+    public void addIfInFile(ClearingPosting posting) {
+        if (inFile.get(HashRange.of(posting.operation(), FILTER_BITS))) {
+            add(posting);
+        }
     }
 
     private void append(String operation, Encoder encoded) {

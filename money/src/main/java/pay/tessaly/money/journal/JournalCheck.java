@@ -83,6 +83,9 @@ public final class JournalCheck {
 
     /** Takes each record of the archive in order. */
     public void add(Archive.Item item) {
+        if (pass == passes) {
+            return;
+        }
         try {
             switch (item.kind()) {
                 case Stored.JOURNAL_ENTRY -> addEntry(item);
@@ -177,6 +180,9 @@ public final class JournalCheck {
 
     /** Follows the comparison. Returns whether the archive must be added once more. */
     public boolean startNextPass() {
+        if (pass == passes) {
+            return false;
+        }
         image.lastPage.forEach(part::noteListed);
         accounts += part.finish();
         if (++pass == passes) {

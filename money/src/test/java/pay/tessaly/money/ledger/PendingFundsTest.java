@@ -19,6 +19,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.pending.FundsCheck;
 
 class PendingFundsTest {
     private static final Split LEG = new Split(1000, 100, 70);
@@ -85,6 +86,36 @@ class PendingFundsTest {
                                 .balance(account)
                                 .longValueExact()))
                 .containsExactly(payable, pending);
+        assertThat(faultsInFunds(Long.MAX_VALUE)).isEmpty();
+    }
+
+    @Test
+    void aPendingAccountThatDiffersFromItsLegsIsFoundInAnyNumberOfPasses() {
+        for (int leg = 0; leg < 20; leg++) {
+            sell("c" + leg, "s", new Deferral(desk.nowMs + WEEK_MS));
+        }
+        assertThat(faultsInFunds(0)).isEmpty();
+        for (String checkout : List.of("c7", "c12")) {
+            desk.ledger()
+                    .journal()
+                    .post(new Entry(EntryKind.FUNDS_DRAWN, "s", "USD", Split.whole(30), checkout, "", ""), desk.nowMs);
+        }
+        desk.apply(new LedgerCommand.Release("c12", "s"));
+
+        assertThat(List.of(0L, Long.MAX_VALUE))
+                .allSatisfy(
+                        maxBytes -> assertThat(faultsInFunds(maxBytes))
+                                .containsExactlyInAnyOrder(
+                                        "the pending USD funds of seller s in checkout c7 changed in the pending account, but not in their record",
+                                        "the pending USD funds of seller s in checkout c12 are 0, but the pending account has -30 for them"));
+    }
+
+    private List<String> faultsInFunds(long maxBytes) {
+        FundsCheck check = new FundsCheck(maxBytes);
+        do {
+            desk.records.keySet().forEach(position -> check.add(desk.read(position)));
+        } while (check.startNextPass());
+        return check.faults();
     }
 
     @Test
