@@ -40,6 +40,9 @@ final class ProposalBatcher implements Leader {
 
     private static final int MAX_UNSCREENED = 128;
 
+    /** After a renewal that was late or lost. It isn't the disks that are slow then, and more messages would only add load. */
+    private static final long RENEWAL_PAUSE_MS = 5000;
+
     private record Read(Decoder query, Consumer<Answer> reply) {}
 
     private record Write(Decoder command, Consumer<Answer> reply, long arrivedMs) {}
@@ -67,6 +70,7 @@ final class ProposalBatcher implements Leader {
     private long lastEntry;
     private long confirmedMs;
     private long lastCommitTookMs;
+    private long nextRenewalMs = Long.MIN_VALUE;
     private long countedSinceMs;
     private int calls;
     private boolean busy;
@@ -307,9 +311,16 @@ final class ProposalBatcher implements Leader {
         long sentMs = loop.nowMs();
         if (lastCommitTookMs > Consensus.LEASE_MS / 2
                 && inFlight() > 0
+                && sentMs >= nextRenewalMs
                 && sentMs - confirmedMs > Consensus.LEASE_MS / 3
                 && view.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
-            consensus.renew(() -> confirmedMs = Math.max(confirmedMs, sentMs));
+            nextRenewalMs = sentMs + RENEWAL_PAUSE_MS;
+            consensus.renew(() -> {
+                confirmedMs = Math.max(confirmedMs, sentMs);
+                if (loop.nowMs() - sentMs < Consensus.LEASE_MS / 2) {
+                    nextRenewalMs = sentMs;
+                }
+            });
         }
     }
 
