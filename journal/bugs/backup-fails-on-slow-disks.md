@@ -9,6 +9,6 @@
 **Fix.** A leader notes how long after its hold the request for its image came, also if that was too late. For the next minute its holds last twice that, and 12 s at most.
 No message changes, and an image is still refused unless its hold is unbroken. A longer hold for everyone was not chosen: each backup that met a crash would have stopped completions for that long.
 
-**Cost.** After a slow try, completions can wait for up to 12 s. Shards also lose their leaders now and then on such disks, which fails a try. On real processes the backup took 36 s at 400 ms, and 77 s at 300 ms with ten checkouts a second, one run each.
+**Cost.** After a slow try, completions can wait for up to 12 s. Shards also lose their leaders now and then on such disks, which fails a try. On real processes the backup took about 35 s in two runs at 400 ms, and 77 s in one at 300 ms with ten checkouts a second.
 
 **Test.** `SlowCommitsTest.aBackupBeginsWithinAFewTries`.

@@ -18,7 +18,10 @@ The answer says nothing of the log, commits nothing and serves no read. The libr
 | Count the lease from the answer | A delayed answer would stretch it past the follower's promise |
 | Renew beside any late round | A leader whose disk has just hung would keep its followers from electing for longer |
 
+The first version renewed at every tick. Where commits were slow for want of CPU, that only added messages: in a simulated [starved cluster](crowded-restart-misses-the-minute.md) it halved the checkouts accepted, from 655 to 765 down to 295 to 395 in four seeds.
+So one renewal is out at a time, and one that takes over half a lease is followed by 5 s without any. Then 562 to 739 were accepted.
+
 **Cost.** A new message between nodes, so it waits for the level of 0.4. Quick disks never send it. If a leader's disk hangs when all were slow already, its followers count their 700 ms from when it steps down.
 
 **Test.** `SlowCommitsTest.theLeaderStillCallsTheGateway`, and `aLeaderThatIsCutOffLosesItsLeaseBeforeAnotherLeads`. The first version of the test repeated a cancel, which is answered without a commit, and so passed without the fix.
-In the script that first showed it, checkouts are final after 10 to 12 s.
+In the script that first showed it, checkouts are final after 8 to 12 s.

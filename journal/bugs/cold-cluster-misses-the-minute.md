@@ -1,0 +1,19 @@
+# cold-cluster-misses-the-minute
+
+**Found by** a model's reading of this project's manual and journal. It is **open**, and **no test shows it**.
+
+**How it showed.** [On 970 cold machines](../thousand-machines.md), 776 of 5.9 million checkouts took over 60 s, and the slowest 91. Money moved once.
+
+**Cause.** Not established. That account suspects the compiler, the first packet to each peer, and leaders that leave a cold node for another as cold.
+Reactors waited for up to 1.7 s there, which is longer than a lease, so [the cause of a crowded restart's delay](crowded-restart-misses-the-minute.md) is a fourth suspect.
+
+**What we tried.** Simulated clusters of 6 and 12 nodes sold 100 or 200 checkouts a second for 70 s. Each message cost 0.6 ms, times a stretch that was drawn for each node and fell to 1 over 30 to 70 s.
+
+| Greatest stretch | Result |
+| --- | --- |
+| 10 to 120, in 21 runs | Up to 5 nodes of 12 gave up their leaders, and up to 42% of the checkouts were refused. No accepted one was found late, though nine of the runs timed only its capture |
+| 200, in 4 runs | The slowest capture came after 47 s. In one run, readers saw three checkouts end after over 60 s, but their own reads were retried 3 s apart |
+
+That one run is too near the limit to show anything, and no compiler makes a node 200 times slower. The simulation has no cost for a connection, and the run needs hundreds of machines. So nothing was changed.
+
+**What to do.** Let a large new cluster warm up at a low rate before a sale. We haven't measured how much that helps.
