@@ -11,3 +11,4 @@
 **Cost.** A shop must keep such a refund open for as long as the capture is pending.
 
 **Test.** `WaitingPaymentsTest.aRefundOfALegThatIsBeingCapturedSucceedsUnderItsId`.
+The suites `pending` and `pending-splits` took that 409 for a fault, since such a refund had been saved as failed. Their client sends it again until it is final, and only for a leg whose capture it has sent.

@@ -51,13 +51,17 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
                     "Resume, and stop searching the gateway before each new payment. Only once no client will send an old id again.")
     private boolean finish;
 
+    /** The cluster counts a booking only until its break closes, which may be before the next call. */
+    private int mostTakenUp;
+
     @Override
     public Integer call() throws InterruptedException {
         if (sendUnsent && !resume && !finish) {
             throw CommandFailure.misuse("--send-unsent needs --resume");
         }
-        // It fails at once on a cluster that isn't promoted, which would never catch up.
-        remote().call("POST", RESTORE + "/book");
+        if (remote().get(RESTORE).path("stage").asString().equals("standby")) {
+            throw new CommandFailure("stop the original for good, and run `tpay promote` first");
+        }
         // A wrong id ends the command before any wait.
         fail();
         await("caught_up", "the gateway's feed, and its record of each open checkout, are being read");
@@ -71,6 +75,9 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             booked = remote().call("POST", RESTORE + "/resume", sendUnsent ? fields("unsent", "send") : Map.of());
         }
         ObjectNode report = report().setAll(booked.asObject());
+        if (report.path("overstated_count").asInt() == 0) {
+            report.put("booked", Math.max(mostTakenUp, report.path("booked").asInt()));
+        }
         if (finish) {
             remote().call("DELETE", RESTORE);
             report.put("stage", "live");
@@ -91,7 +98,9 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     private JsonNode book() throws InterruptedException {
         for (int polls = 0; polls < MAX_POLLS; polls++) {
             JsonNode booked = remote().call("POST", RESTORE + "/book");
-            if (booked.path("posting").asInt() == 0) {
+            int posting = booked.path("posting").asInt();
+            mostTakenUp = Math.max(mostTakenUp, booked.path("booked").asInt() + posting);
+            if (posting == 0) {
                 return booked;
             }
             Thread.sleep(POLL);

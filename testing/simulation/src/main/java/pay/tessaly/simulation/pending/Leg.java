@@ -14,6 +14,7 @@ final class Leg {
     final String seller;
     final long amount;
     final long payableAtMs;
+    boolean captureSent;
     boolean releaseSent;
 
     /** The first answer that showed its funds released. */

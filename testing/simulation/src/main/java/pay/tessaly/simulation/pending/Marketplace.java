@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -79,6 +80,7 @@ final class Marketplace {
     private void ship(Leg leg) {
         String json = time.chance(0.4) ? "{\"amount\": " + (1 + time.random().nextLong(leg.amount)) + '}' : "";
         boolean drops = time.chance(0.2);
+        leg.captureSent |= !drops;
         insist("POST", leg.path() + (drops ? "/cancel" : "/capture"), drops ? "" : json, reply -> {
             if (reply.status() == 404) {
                 later(500, () -> ship(leg));
@@ -99,7 +101,10 @@ final class Marketplace {
         finish(
                 "/v1/checkouts/" + leg.checkout + "/refunds/r" + asked,
                 "?wait=5",
-                "{\"seller\": \"" + leg.seller + "\", \"amount\": " + amount + '}');
+                "{\"seller\": \"" + leg.seller + "\", \"amount\": " + amount + '}',
+                reply -> leg.captureSent
+                        && reply.status() == 409
+                        && reply.text("code").equals("checkout_not_completed"));
     }
 
     private void release(Leg leg) {
@@ -131,11 +136,19 @@ final class Marketplace {
         });
     }
 
-    /** Sends it until it is final. A refund gets 404 until its checkout is saved, and a run 409 while too many are open. */
     private void finish(String path, String query, String json) {
+        finish(path, query, json, _ -> false);
+    }
+
+    /**
+     * Sends it until it is final. A refund gets 404 until its checkout is saved, and a run 409 while too many are open.
+     *
+     * @param isEarly whether a refusal is that of a refund whose leg's capture waits for the authorization
+     */
+    private void finish(String path, String query, String json, Predicate<Reply> isEarly) {
         insist("PUT", path + query, json, reply -> {
-            if (reply.status() == 202 || reply.status() == 404) {
-                later(500, () -> finish(path, query, json));
+            if (reply.status() == 202 || reply.status() == 404 || isEarly.test(reply)) {
+                later(500, () -> finish(path, query, json, isEarly));
             } else {
                 Violation.unless(
                         reply.isSuccess() || reply.text("code").equals("too_many_open"),
