@@ -40,6 +40,10 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | Tests | [The simulation](simulation.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the harness](test-harness.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md) |
 | Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md) |
 
+## Bugs
+
+[`bugs/`](bugs) has a file for each bug of 0.3.0 and since: who found it, how it showed, its cause, its fix and its test. [The known issues](../README.md#known-issues) list those that are open.
+
 ## Reading older entries
 
 Entries from before 0.3 use [older names](names-and-modules.md#older-entries-use-the-old-names), such as *lane* for a reactor. They
