@@ -47,7 +47,7 @@ public final class Nodes {
         return System.nanoTime() - skipUntilNanos.get(node) < 0;
     }
 
-    /** Any node but {@code avoided}, and one that isn't skipped if a few draws find it. */
+    /** Any node but {@code avoided}, and one that isn't skipped if there is one. */
     int pick(RandomGenerator random, int avoided) {
         int node = 0;
         for (int draw = 0; draw < MAX_DRAWS; draw++) {
@@ -55,7 +55,13 @@ public final class Nodes {
                     ? random.nextInt(count())
                     : (avoided + 1 + random.nextInt(count() - 1)) % count();
             if (!isSkipped(node)) {
-                break;
+                return node;
+            }
+        }
+        for (int step = 1; step < count(); step++) {
+            int next = (node + step) % count();
+            if (next != avoided && !isSkipped(next)) {
+                return next;
             }
         }
         return node;
