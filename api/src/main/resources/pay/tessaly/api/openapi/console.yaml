@@ -29,9 +29,9 @@ calls:
     answers: {200: SettledCall, 202: SettledCall}
   GET /v1/recent-checkouts:
     operationId: listRecentCheckouts
-    summary: The checkouts that changed last
+    summary: The checkouts that finished last. A shard forgets its own when its leader changes
     parameters:
-      - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 50}}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50, default: 50}}
     answers: {200: InspectedCheckouts}
   GET /v1/checkouts/{id}/timeline:
     operationId: getTimeline

@@ -11,7 +11,7 @@ calls:
   POST /v1/checkouts/{id}/legs/{seller}/cancel:
     operationId: cancelLeg
     summary: Drop one seller's leg of a manual checkout
-    description: It can be repeated. Once the leg's capture is asked for it gets 409; refund the leg instead.
+    description: It can be repeated. Once the leg's capture is asked for it gets 409; refund the leg instead. A declined leg gets 200, and stays declined.
     query: [wait]
     answers: {200: Checkout, 202: Checkout}
 

@@ -5,7 +5,7 @@ calls:
     answers: {200: Health}
   GET /readyz:
     operationId: getReadiness
-    summary: 200 once the node has caught up and knows a live leader for every shard
+    summary: 200 unless the node is starting, leaving, cut off from most of the others, or impaired
     answers: {200: Health}
   GET /openapi.json:
     operationId: getOpenApi
@@ -60,7 +60,7 @@ calls:
     answers: {200: NodeChange}
   DELETE /v1/cluster/nodes/{name}:
     operationId: removeNode
-    summary: Take a node out for good, alive or dead
+    summary: Take a node out, alive or dead, until it is started again
     answers: {200: NodeChange}
   POST /v1/cluster/nodes/{name}/start-without:
     operationId: startWithoutNode

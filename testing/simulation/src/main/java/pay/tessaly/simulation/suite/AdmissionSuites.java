@@ -15,7 +15,7 @@ public final class AdmissionSuites {
     public static Stream<Suites.Listed> all() {
         return Stream.of(
                 listed("capture-burst", Contention::captureBurst, 2),
-                listed("capture-flood", story -> story.captureBurst(120_000, 100, 900), 0),
+                listed("capture-flood", story -> story.captureBurst(120_000, 100, 900), 1),
                 listed("sudden-limit", Contention::suddenLimit, 1),
                 listed("payout-run", Contention::payoutRun, 2),
                 listed("slow-gateway", Contention::slowGateway, 2),

@@ -92,7 +92,7 @@ public final class ScaleSuites {
                                 world -> payments(world, 300, new NewAddresses(world))),
                         20),
                 new Listed(new Suite("feed-relays", time -> manyShards(time, 4), ScaleSuites::reconcile), 1),
-                new Listed(new Suite("surveys", time -> manyShards(time, 36), ScaleSuites::reconcile), 0),
+                new Listed(new Suite("surveys", time -> manyShards(time, 36), ScaleSuites::reconcile), 1),
                 new Listed(Large.quick(), 1),
                 new Listed(Large.suite(10), 1),
                 new Listed(Large.suite(100), 0),

@@ -113,7 +113,7 @@ final class SplitSuites {
                                         .withLogSegmentBytes(1 << 20)
                                         .withFaultyMs(20_000),
                                 SplitSuites::books),
-                        0),
+                        1),
                 new Listed(
                         new Suite(
                                 "split-backups",
