@@ -3,6 +3,7 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -26,6 +27,15 @@ public final class ConvertedLeg {
     private int unconverted;
     private @Nullable LegBalance converted;
 
+    /** The shares of its refunds that are reserved or paid. */
+    private final List<Split> shares = new ArrayList<>();
+
+    /** The leg's total as it stands, and what keeping that within bounds has added to it since the upgrade. */
+    private Split latest = Split.whole(0);
+
+    private long boundedFee;
+    private long boundedTax;
+
     public ConvertedLeg(String checkout, String seller) {
         this.checkout = checkout;
         this.seller = seller;
@@ -42,10 +52,33 @@ public final class ConvertedLeg {
         if (balance.capture.isEmpty()) {
             earlier = total;
             total = balance.refunded;
+            follow(total);
         } else if (unconverted > 0) {
             unconverted--;
             converted = balance;
+        } else if (!balance.corrected) {
+            follow(balance.refunded);
         }
+        latest = balance.refunded;
+    }
+
+    /** A record has only the total. The share that came back is one that explains it, if possible without the bounds. */
+    private void follow(Split next) {
+        if (next.amount() > latest.amount()) {
+            shares.add(LegBalance.boundedSum(next, -latest.amount(), -latest.fee(), -latest.tax()));
+            return;
+        }
+        long fee = latest.fee() - next.fee();
+        long tax = latest.tax() - next.tax();
+        shares.stream()
+                .filter(share -> share.amount() == latest.amount() - next.amount()
+                        && next.equals(LegBalance.boundedSum(latest, -share.amount(), -share.fee(), -share.tax())))
+                .min(Comparator.comparingLong(share -> Math.abs(share.fee() - fee) + Math.abs(share.tax() - tax)))
+                .ifPresent(share -> {
+                    shares.remove(share);
+                    boundedFee += share.fee() - fee;
+                    boundedTax += share.tax() - tax;
+                });
     }
 
     /** @param breakNumber that of the break which took its excess, or 0 */
@@ -54,6 +87,7 @@ public final class ConvertedLeg {
         unconverted++;
         if (amount > excess) {
             ofChargebacks = ofChargebacks.plus(total.minus(earlier));
+            shares.remove(total.minus(earlier));
         }
         if (breakNumber != 0) {
             breaks.add(breakNumber);
@@ -62,6 +96,11 @@ public final class ConvertedLeg {
 
     public boolean isComplete() {
         return converted != null && unconverted == 0;
+    }
+
+    /** Whether later records can't change its correction. Only a total that the upgrade left wrong can meet the bounds. */
+    public boolean isSettled() {
+        return isComplete() && total.minus(ofChargebacks).equals(requireNonNull(converted).refunded);
     }
 
     /** Null if there is nothing to correct. A leg with a break always gets one, since another leg may have changed that. */
@@ -80,8 +119,8 @@ public final class ConvertedLeg {
                 chargedBack - made.chargedBack,
                 ofChargebacks.amount() - made.bySeller,
                 refunds.amount() - made.refunded.amount(),
-                refunds.fee() - made.refunded.fee(),
-                refunds.tax() - made.refunded.tax(),
+                refunds.fee() - made.refunded.fee() - boundedFee,
+                refunds.tax() - made.refunded.tax() - boundedTax,
                 breaks);
     }
 }

@@ -62,9 +62,13 @@ final class LegBalance implements Encodable {
      * the refunds' own sum, so the result is kept within bounds.
      */
     void addToRefunded(long moreAmount, long moreFee, long moreTax) {
-        long amount = refunded.amount() + moreAmount;
-        long fee = Math.clamp(refunded.fee() + moreFee, 0, amount);
-        refunded = new Split(amount, fee, Math.clamp(refunded.tax() + moreTax, 0, amount - fee));
+        refunded = boundedSum(refunded, moreAmount, moreFee, moreTax);
+    }
+
+    static Split boundedSum(Split total, long moreAmount, long moreFee, long moreTax) {
+        long amount = total.amount() + moreAmount;
+        long fee = Math.clamp(total.fee() + moreFee, 0, amount);
+        return new Split(amount, fee, Math.clamp(total.tax() + moreTax, 0, amount - fee));
     }
 
     /** By a client's refunds that are reserved or paid. */

@@ -23,7 +23,7 @@ public final class ConversionCheck {
     private final Map<String, Break> breakByChargeback = new HashMap<>();
 
     private boolean knowsLegs;
-    private int completeLegs;
+    private int settledLegs;
     private long position;
 
     public ConversionCheck(Archive archive, Orchestrator shard) {
@@ -58,7 +58,7 @@ public final class ConversionCheck {
     }
 
     private boolean isAtEndOfPass(long at) {
-        return knowsLegs ? completeLegs == legs.size() : at >= shard.firstLevelEnd();
+        return knowsLegs ? settledLegs == legs.size() : at >= shard.firstLevelEnd();
     }
 
     private void find(Archive.Item item) {
@@ -79,9 +79,9 @@ public final class ConversionCheck {
     private void follow(Archive.Item item) {
         if (item.kind() == Stored.REFUNDABLE) {
             ConvertedLeg leg = legs.get(item.key());
-            if (leg != null && !leg.isComplete()) {
+            if (leg != null && !leg.isSettled()) {
                 leg.addTotals(item.value());
-                completeLegs += leg.isComplete() ? 1 : 0;
+                settledLegs += leg.isSettled() ? 1 : 0;
             }
         } else if (item.kind() == Stored.LATE_FACT && item.position() < shard.firstLevelEnd()) {
             Booked fact = LateFact.read(item.value()).booked();

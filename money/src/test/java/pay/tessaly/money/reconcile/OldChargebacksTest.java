@@ -5,11 +5,14 @@ import static pay.tessaly.money.saga.Outcome.Result.SUCCEEDED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Refund;
@@ -52,15 +55,56 @@ class OldChargebacksTest {
         });
     }
 
+    /** Release 0.3 keeps a leg's fee and tax within bounds when a refund comes back, which can correct them already. Only one leg changes. */
+    @Test
+    void whatRelease03CorrectedByItselfIsNotCorrectedAgain() {
+        IntStream.range(0, 1500).forEach(seed -> {
+            History old = new History(seed, FeatureLevel.V0_2, new Split(1549, 388, 265));
+            old.shop.upgrade(FeatureLevel.V0_3);
+            old.paidOfA.forEach((id, amount) -> {
+                if (old.random.nextInt(4) > 0) {
+                    old.shop.failLate(Kind.REFUND, id, amount);
+                    old.atGateway += amount;
+                }
+            });
+            old.wins.stream().filter(win -> win.parent().part().equals("a")).forEach(old.shop::reconcile);
+            old.refund("more", "a", 1 + old.random.nextInt(900));
+            old.upgradeAndMend();
+
+            old.winAndRefundAll(seed);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "shared-break-leaves-clearing-wrong", withExceptions = AssertionError.class)
+    void winsOfBothLegsUnderRelease03AreMended() {
+        IntStream.range(0, 600).forEach(seed -> {
+            History old = new History(seed, FeatureLevel.V0_2);
+            old.shop.upgrade(FeatureLevel.V0_3);
+            old.wins.forEach(old.shop::reconcile);
+            old.upgradeAndMend();
+
+            old.winAndRefundAll(seed);
+        });
+    }
+
     private static final class History {
         final Random random;
         final ReconciledShop shop;
-        final List<ReconcileCommand> wins = new ArrayList<>();
-        long atGateway = 2 * LEG.amount();
+        final List<ReconcileCommand.TakeBack> wins = new ArrayList<>();
+        final Map<String, Long> paidOfA = new TreeMap<>();
+        final Split sold;
+        long atGateway;
 
         History(int seed, FeatureLevel level) {
+            this(seed, level, LEG);
+        }
+
+        History(int seed, FeatureLevel level, Split sold) {
+            this.sold = sold;
+            atGateway = 2 * sold.amount();
             random = new Random(seed * 0x9E3779B97F4A7C15L);
-            shop = new ReconciledShop(level, false, LEG, LEG);
+            shop = new ReconciledShop(level, false, sold, sold);
             shop.settle(Kind.AUTHORIZATION, "", SUCCEEDED);
             SELLERS.forEach(seller -> shop.settle(Kind.CAPTURE, seller, SUCCEEDED));
             shop.emptyOutbox();
@@ -82,6 +126,9 @@ class OldChargebacksTest {
         void refund(String id, String seller, long amount) {
             if (!((Refund) shop.apply(new CheckoutCommand.AskRefund("c", id, seller, amount))).isFinal()) {
                 atGateway -= shop.settle(Kind.REFUND, id, SUCCEEDED);
+                if (seller.equals("a")) {
+                    paidOfA.put(id, amount);
+                }
                 shop.emptyOutbox();
             }
         }
@@ -104,7 +151,7 @@ class OldChargebacksTest {
             wins.forEach(shop::reconcile);
             assertThat(-shop.balance(Account.CLEARING)).as("seed %d", seed).isEqualTo(atGateway);
             for (int leg = 0; leg < SELLERS.size(); leg++) {
-                long left = LEG.amount() - shop.checkout().returns().leg(leg).refunded();
+                long left = sold.amount() - shop.checkout().returns().leg(leg).refunded();
                 if (left > 0) {
                     refund("rest" + leg, SELLERS.get(leg), left);
                 }
