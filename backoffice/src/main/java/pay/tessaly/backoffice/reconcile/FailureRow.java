@@ -1,6 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
 import pay.tessaly.base.Archive;
+import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
@@ -11,21 +12,23 @@ import pay.tessaly.money.saga.Step;
 enum FailureRow {
     /** The shard has yet to be told. */
     NEWS,
-    /** The step's outcome will show whether the row agrees with it. */
+    /** The step's outcome, or the operation's own row, will show whether the row agrees with it. */
     WAITING,
     DONE,
     /** It can't be the failure of what the shard has on record. */
     BREAK;
 
-    static FailureRow judge(Movement failure, OperationRef ref, Books books, Archive archive) {
+    static FailureRow judge(Settlements.Row row, OperationRef ref, Books books, Archive archive, WaitingRows rows) {
+        Movement failure = row.movement();
         if (failure.type() != Movement.Type.failureOf(ref.kind())) {
             return BREAK;
         }
         if (!books.declines().contains(ref.owner(), failure.id(), failure.currency(), failure.amount())) {
             return NEWS;
         }
-        if (LateFact.find(archive, failure.id(), ref.owner(), books.level()) != null) {
-            return DONE;
+        Movement booked = LateFact.findMovement(archive, failure.id(), ref.owner(), books.level());
+        if (booked != null) {
+            return booked.fingerprint() == failure.fingerprint() ? DONE : BREAK;
         }
         if (books.fit(failure, ref) == Books.Fit.NOW) {
             return NEWS;
@@ -34,6 +37,10 @@ enum FailureRow {
         if (step != null && step.isOpen()) {
             return WAITING;
         }
-        return step != null && step.hasSucceeded() && step.operation().equals(failure.id()) ? BREAK : DONE;
+        if (step != null && step.operation().equals(failure.id())) {
+            return step.hasSucceeded() ? BREAK : DONE;
+        }
+        Settlements.Row operation = new Settlements.Row(row.seq(), failure.failedOperation(), row.reference());
+        return rows.has(operation) ? WAITING : BREAK;
     }
 }

@@ -333,7 +333,7 @@ final class Matching {
     }
 
     private boolean judgeFailure(Settlements.Row row, OperationRef ref) {
-        return switch (FailureRow.judge(row.movement(), ref, books, archive)) {
+        return switch (FailureRow.judge(row, ref, books, archive, rows)) {
             case NEWS -> {
                 book(new ReconcileCommand.TakeBack(row.movement(), ref));
                 yield false;

@@ -147,6 +147,11 @@ final class WaitingRows {
                 && inherited.removeIf((long place) -> place >> SEQ_BITS == gateway && place <= place(gateway, upToSeq));
     }
 
+    /** Whether a row that agrees with this one waits. */
+    boolean has(Settlements.Row row) {
+        return placeByFingerprint.containsKey(keys.of(row));
+    }
+
     /** Uses up a waiting row with this fingerprint, if there is one. */
     boolean match(long fingerprint) {
         long place = placeByFingerprint.remove(fingerprint);

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -130,8 +131,7 @@ class MatchingTest {
     /** The second payout's record comes late, so its row would be left over if the first's could take its place. */
     @Test
     void twoGatewaysMayUseTheSameIdsForOperationsOfTheSameAmount() {
-        ledger.upgrade(FeatureLevel.LATEST);
-        state.upgrade(FeatureLevel.LATEST);
+        upgrade();
         List<OperationRef> payouts = new ArrayList<>();
         for (int number = 0; payouts.size() < 2; number++) {
             if (Gateway.placeOf("s" + number, 2) == payouts.size()) {
@@ -165,6 +165,45 @@ class MatchingTest {
         Set<String> eventKeys = new HashSet<>();
         archive.scan(0, item -> item.kind() != Stored.LATE_FACT || eventKeys.add(item.key()));
         assertThat(eventKeys).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"op_p, 5, '', 5", "op_p, 2, WRONG_AMOUNT OPEN, 2", "other, 5, MISSING_IN_LEDGER OPEN, 10"})
+    void aFailuresRowThatDiffersFromWhatIsBookedIsABreak(String id, long amount, String expected, long cameBack) {
+        upgrade();
+        start("p");
+        finish("p");
+        list(0, "p");
+        state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
+        feeds.getFirst().add(new Settlements.Row(2, failure(id, amount), REFERENCES.reference(ref("p"))));
+        pass(30);
+
+        assertThat(String.join(", ", breaks())).isEqualTo(expected);
+        assertThat(state.inLedger().of("USD"))
+                .isEqualTo(state.atGateway().of("USD"))
+                .isEqualTo(cameBack - 5);
+        assertThat(balance(Account.CLEARING)).isEqualTo(5 - cameBack - Split.MAX_AMOUNT);
+    }
+
+    @Test
+    void anOperationThatNoSagaHasCancelsOutWithItsFailure() {
+        upgrade();
+        list(0, "p");
+        feeds.getFirst().add(new Settlements.Row(2, failure("op_p", 5), REFERENCES.reference(ref("p"))));
+        pass(30);
+
+        assertThat(state.breaks().openCount()).isZero();
+        assertThat(matching.waiting()).isZero();
+        assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
+    }
+
+    private void upgrade() {
+        ledger.upgrade(FeatureLevel.LATEST);
+        state.upgrade(FeatureLevel.LATEST);
+    }
+
+    private static Movement failure(String id, long amount) {
+        return new Movement(id, Movement.Type.PAYOUT_FAILURE, "USD", amount, id);
     }
 
     private void start(String id) {

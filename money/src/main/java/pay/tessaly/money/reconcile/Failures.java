@@ -45,6 +45,9 @@ record Failures(Reconciliation state) implements Declines.Booker {
 
     /** Returns whether a side that found no match belongs to a failure, and so is no break. */
     boolean explain(Difference found, long nowMs) {
+        if (found.inLedger() == null && found.either().type().isFailure()) {
+            return state.compareWithBookedFailure(found, nowMs);
+        }
         Declines.Saved saved = savedOf(found);
         if (saved == null) {
             return false;
@@ -55,7 +58,9 @@ record Failures(Reconciliation state) implements Declines.Booker {
             book(decline, nowMs);
             return rowOf(decline) == Row.TAKEN;
         }
-        if (!awaitsRow(decline)) {
+        Difference earlier = state.breaks().lackingRecord(decline.operation(), found.owner());
+        // If the failure's row came first and is a break, so is this one, and their entries cancel out.
+        if (!awaitsRow(decline) || (earlier != null && earlier.either().type().isFailure())) {
             return false;
         }
         state.countOnBothSides(found.either());

@@ -55,6 +55,12 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
                 archive, key(operation, owner), operation, old -> old.owner().equals(owner), level);
     }
 
+    /** What that record has as booked. */
+    public static @Nullable Movement findMovement(Archive archive, String operation, String owner, FeatureLevel level) {
+        Archive.Item record = find(archive, operation, owner, level);
+        return record == null ? null : read(record.value()).booked.movement();
+    }
+
     /** The record of a fee or bank transfer. */
     public static Archive.@Nullable Item find(Archive archive, Movement row, int gateway, FeatureLevel level) {
         return find(

@@ -131,6 +131,14 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         };
     }
 
+    /** The operation of which this is the failure. */
+    public Movement failedOperation() {
+        return as(Type.ALL.stream()
+                .filter(each -> each.failure() == type)
+                .findFirst()
+                .orElseThrow());
+    }
+
     Movement as(Type other) {
         return new Movement(id, other, currency, amount, parent, detail);
     }

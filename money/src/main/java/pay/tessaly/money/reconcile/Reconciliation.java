@@ -127,6 +127,26 @@ public final class Reconciliation implements Encodable {
         breaks.raise(found, inLedger, nowMs);
     }
 
+    /**
+     * Returns whether the failure of this row is booked, as the row before it may just have brought about. If that was with
+     * other terms, the difference is a break.
+     */
+    boolean compareWithBookedFailure(Difference found, long nowMs) {
+        Movement row = found.either();
+        Movement booked = LateFact.findMovement(archive, row.id(), found.owner(), books.level());
+        if (booked == null || booked.type() != row.type()) {
+            return false;
+        }
+        if (booked.fingerprint() != row.fingerprint()) {
+            Difference.Cause cause = Difference.Cause.between(row, booked);
+            var both = new Difference(cause, row, booked, found.reference(), found.checkout(), found.seller());
+            // Both totals have the booked failure already.
+            both.amounts().forEach(atGateway::add);
+            breaks.add(both, inLedger, nowMs);
+        }
+        return true;
+    }
+
     private static void count(@Nullable Movement side, Sums sums) {
         if (side != null) {
             sums.add(side.currency(), side.net());
