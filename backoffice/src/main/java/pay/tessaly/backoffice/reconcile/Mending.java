@@ -1,7 +1,9 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -31,6 +33,9 @@ final class Mending {
 
     private @Nullable ConversionCheck check;
     private @Nullable Iterator<Correction> corrections;
+    /** The legs that get a chargeback which the upgrade had dropped, each as its checkout and seller. */
+    private final Set<List<String>> chargedAgain = new HashSet<>();
+
     private int lastBreak;
     private boolean proposedAll;
 
@@ -55,11 +60,15 @@ final class Mending {
         if (corrections == null) {
             corrections = check.read(RECORDS_PER_TURN) ? check.corrections().iterator() : null;
         } else if (corrections.hasNext()) {
-            propose.accept(new ReconcileCommand.Correct(corrections.next()));
+            Correction correction = corrections.next();
+            if (correction.chargedBack() > 0) {
+                chargedAgain.add(List.of(correction.checkout(), correction.seller()));
+            }
+            propose.accept(new ReconcileCommand.Correct(correction));
         } else {
-            List<Break> open = state.breaks().list(lastBreak, true, COMMANDS_PER_TURN);
-            open.forEach(this::offerAgain);
-            if (open.isEmpty()) {
+            List<Break> next = state.breaks().list(lastBreak, chargedAgain.isEmpty(), COMMANDS_PER_TURN);
+            next.forEach(this::offerAgain);
+            if (next.isEmpty()) {
                 propose.accept(new ReconcileCommand.Mended());
                 proposedAll = true;
             }
@@ -67,12 +76,17 @@ final class Mending {
         return !proposedAll;
     }
 
-    /** The break closes when the fact's record is matched. */
+    /**
+     * The break closes when the fact's record is matched, which takes back its resolution too. So a resolved one is left alone,
+     * unless its leg's correction has brought a chargeback that would otherwise stand.
+     */
     private void offerAgain(Break found) {
         lastBreak = found.number();
         Movement row = found.difference().either();
         OperationRef capture = references.parse(found.difference().reference());
-        if (row.type() == Movement.Type.CHARGEBACK_REVERSAL && capture != null) {
+        if (row.type() == Movement.Type.CHARGEBACK_REVERSAL
+                && capture != null
+                && (found.isOpen() || chargedAgain.contains(List.of(capture.owner(), capture.part())))) {
             propose.accept(new ReconcileCommand.TakeBack(row, capture));
         }
     }
