@@ -4,13 +4,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 
 /**
  * What the failures that a shard has booked add to each gateway's balance. A feed needn't have their rows, so its sum leaves
- * them out. The leader adds them up from its list of late facts.
+ * them out. The leader adds them up from its list of late facts, and from the breaks that failures' rows have opened.
+ * A row without one of the cluster's references is in its feed's sum, since no break tells its gateway.
  */
 final class FailureTotals {
     private static final int FACTS_PER_TURN = 200;
@@ -18,6 +22,7 @@ final class FailureTotals {
     private final Reconciliation state;
     private final List<Sums> byGateway;
     private int counted;
+    private int countedBreaks;
 
     FailureTotals(Reconciliation state, int gateways) {
         this.state = state;
@@ -31,12 +36,33 @@ final class FailureTotals {
         for (LateFact fact : facts) {
             Booked booked = fact.booked();
             if (booked.movement().type().isFailure()) {
-                byGateway
-                        .get(Gateway.placeOf(booked.owner(), byGateway.size()))
+                sumsOf(booked.owner())
                         .add(booked.movement().currency(), booked.movement().net());
             }
         }
-        return facts.size() == FACTS_PER_TURN;
+        int lastBreak = Math.min(state.breaks().count(), countedBreaks + FACTS_PER_TURN);
+        while (countedBreaks < lastBreak) {
+            Break found = state.breaks().findOpenedHere(++countedBreaks);
+            if (found != null
+                    && found.difference().isOfFailuresRow()
+                    && !found.difference().owner().isEmpty()) {
+                count(found.difference());
+            }
+        }
+        return facts.size() == FACTS_PER_TURN || countedBreaks < state.breaks().count();
+    }
+
+    private void count(Difference difference) {
+        Sums sums = sumsOf(difference.owner());
+        sums.add(difference.either().currency(), difference.either().net());
+        Movement booked = difference.inLedger();
+        if (booked != null && booked.type().isFailure()) {
+            sums.add(booked.currency(), -booked.net());
+        }
+    }
+
+    private Sums sumsOf(String owner) {
+        return byGateway.get(Gateway.placeOf(owner, byGateway.size()));
     }
 
     List<Sums> byGateway() {

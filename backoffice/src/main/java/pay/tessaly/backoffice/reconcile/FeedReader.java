@@ -238,10 +238,11 @@ final class FeedReader {
                 throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
                         + movement.type().rowSince().release());
             }
-            if (!movement.type().isUnknown() && !movement.type().isFailure()) {
+            OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+            // FailureTotals has the failures of the cluster's own operations.
+            if (!movement.type().isUnknown() && !(movement.type().isFailure() && ref != null)) {
                 net.add(movement.currency(), movement.net());
             }
-            OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
             String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref);
             String id = ref == null ? movement.id() : ref.owner();
             Shard shard = placement.owner(kind, id);

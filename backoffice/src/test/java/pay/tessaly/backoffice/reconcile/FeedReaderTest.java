@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.MessageBatcher;
@@ -24,6 +26,7 @@ import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Position;
 
 class FeedReaderTest {
     private static final int SHARDS = 40;
@@ -51,7 +54,13 @@ class FeedReaderTest {
     private FeedReader readerOf(Settlements.Row first, Settlements pages) {
         View view = new View();
         view.adopt(new Placement(
-                1, 1, true, List.of(), List.of(new Shard(0, ShardKinds.CHECKOUT, 0, List.of(), 0, null)), Map.of()));
+                        1,
+                        1,
+                        true,
+                        List.of(),
+                        List.of(new Shard(0, ShardKinds.CHECKOUT, 0, List.of(), 0, null)),
+                        Map.of())
+                .at(ClusterLevel.at(FeatureLevel.LATEST)));
         MessageBatcher messageBatcher = new MessageBatcher(loop, view, (_, _) -> {});
         Settlements feed = (afterSeq, limit, then, failed) -> {
             if (afterSeq == 0 && limit == 1) {
@@ -116,6 +125,17 @@ class FeedReaderTest {
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
+    }
+
+    @Test
+    void aFailureWithoutOneOfTheClustersReferencesCountsInTheFeedsSum() {
+        var failure = new Settlements.Row(1, new Movement("op", Movement.Type.REFUND_FAILURE, "USD", 6, ""), "by hand");
+        FeedReader reader = readerOf(
+                failure, (afterSeq, _, then, _) -> then.accept(List.of(failure).listIterator(afterSeq == 0 ? 0 : 1)));
+        reader.slice(0, 0);
+
+        assertThat(reader.tally(Position.atStartOf(""), _ -> {}).net().of("USD"))
+                .isEqualTo(6);
     }
 
     @Test

@@ -197,6 +197,17 @@ class MatchingTest {
         assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
     }
 
+    @Test
+    void aFailureThatIsABreakCountsInTheGatewaysBalance() {
+        upgrade();
+        feeds.getFirst().add(new Settlements.Row(1, failure("op", 5), REFERENCES.reference(ref("p"))));
+        pass(30);
+
+        FailureTotals totals = new FailureTotals(state, 1);
+        assertThat(totals.work()).isFalse();
+        assertThat(totals.byGateway().getFirst().of("USD")).isEqualTo(5);
+    }
+
     private void upgrade() {
         ledger.upgrade(FeatureLevel.LATEST);
         state.upgrade(FeatureLevel.LATEST);

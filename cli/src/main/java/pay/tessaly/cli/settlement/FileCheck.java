@@ -52,6 +52,12 @@ public final class FileCheck {
         String fileType = "";
         String ledgerType = "";
 
+        void leaveOutFailure(String type, String currency, long net) {
+            add(inLedger, currency, -net);
+            // One that no saga has as succeeded has no entry that tells its type.
+            ledgerType = ledgerType.isEmpty() ? type.replace("_failure", "") : ledgerType;
+        }
+
         boolean differ() {
             return !inFile.equals(inLedger) || isRetyped();
         }
@@ -65,14 +71,14 @@ public final class FileCheck {
 
     private final Map<String, Sides> byOperation = new LinkedHashMap<>();
     private final Map<String, BigInteger> agreed = new TreeMap<>();
-    /** The failures' rows that no late fact has agreed with. A file needn't have such rows, so they are in no total. */
-    private final Map<String, SettlementFile.Row> failures = new LinkedHashMap<>();
+    /** The failures' rows that no late fact or break has agreed with. A file needn't have such rows, so they are in no total. */
+    private final Map<String, List<SettlementFile.Row>> failures = new LinkedHashMap<>();
 
     private int inFlight;
 
     public void addRow(SettlementFile.Row row) {
         if (SettlementFile.isFailure(row.type())) {
-            failures.put(row.id(), row);
+            failures.computeIfAbsent(row.id(), _ -> new ArrayList<>(1)).add(row);
             return;
         }
         Sides sides = sidesOf(row.id());
@@ -119,33 +125,45 @@ public final class FileCheck {
         Sides sides = byOperation.get(operation);
         String type = fact.path("type").asString();
         if (SettlementFile.isFailure(type)) {
-            String currency = fact.path("currency").asString();
-            long net = fact.path("amount").asLong() * (type.equals("capture_failure") ? -1 : 1);
-            failures.computeIfPresent(
-                    operation,
-                    (_, row) -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net
-                            ? null
-                            : row);
+            long net = takeFailuresRow(operation, type, fact);
             if (sides != null && sides.rows == 0 && !sides.isDue) {
                 // The period has only what its failure has posted, or a part of that.
                 byOperation.remove(operation);
             } else if (sides != null) {
-                add(sides.inLedger, currency, -net);
-                // One whose saga took only the decline has no entries.
-                sides.ledgerType = sides.ledgerType.isEmpty() ? type.replace("_failure", "") : sides.ledgerType;
+                sides.leaveOutFailure(type, fact.path("currency").asString(), net);
             }
         } else if (sides != null) {
             sides.ledgerType = type;
         }
     }
 
-    /** Whether some row isn't accounted for. A break's entries don't show the type of its row, nor that it moved nothing. */
+    /** Returns the failure's net. */
+    private long takeFailuresRow(String operation, String type, JsonNode money) {
+        String currency = money.path("currency").asString();
+        long net = money.path("amount").asLong() * (type.equals("capture_failure") ? -1 : 1);
+        failures.computeIfPresent(operation, (_, rows) -> {
+            rows.removeIf(row -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net);
+            return rows.isEmpty() ? null : rows;
+        });
+        return net;
+    }
+
+    /** Whether something isn't accounted for. A break's entries don't show the type of its row, nor that it moved nothing. */
     public boolean needsBreaks() {
-        return byOperation.values().stream().anyMatch(sides -> sides.rows > 0 && sides.differ());
+        return !failures.isEmpty() || byOperation.values().stream().anyMatch(Sides::differ);
     }
 
     public void addBreak(JsonNode found) {
-        Sides sides = byOperation.get(found.path("gateway_operation").asString());
+        String operation = found.path("gateway_operation").asString();
+        String type = found.path("type").asString();
+        Sides sides = byOperation.get(operation);
+        if (SettlementFile.isFailure(type) && !found.path("cause").asString().endsWith("_refunded")) {
+            takeFailuresRow(operation, type, found.path("gateway"));
+            if (sides != null) {
+                found.path("surplus").forEach(posted -> sides.leaveOutFailure(type, posted.path("currency").asString(), posted.path("amount").asLong()));
+            }
+            return;
+        }
         if (sides == null || !sides.differ() || !found.has("gateway")) {
             return;
         }
@@ -158,7 +176,7 @@ public final class FileCheck {
             sides.ledgerType = sides.fileType;
         } else if (sides.isRetyped()
                 && (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type"))) {
-            sides.ledgerType = found.path("type").asString();
+            sides.ledgerType = type;
         }
     }
 
@@ -227,9 +245,9 @@ public final class FileCheck {
                         money(sides.inLedger)));
             }
         });
-        failures.forEach((operation, row) -> found.add(new Difference(
+        failures.values().stream().flatMap(List::stream).forEach(row -> found.add(new Difference(
                 "missing_in_ledger",
-                operation,
+                row.id(),
                 row.line(),
                 row.type(),
                 List.of(new Money(row.currency(), row.net())),

@@ -99,6 +99,25 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aFailureThatIsABreakIsLeftOutToo(boolean hasRow) {
+        row("refund", -5);
+        if (hasRow) {
+            row("refund_failure", 5);
+        }
+        entry("break_shortfall", -5);
+        entry("break_surplus", 5);
+
+        check.addBreak(json("{'gateway_operation': 'op', 'type': 'refund', 'cause': 'missing_in_ledger', 'gateway': {}}"));
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'refund_failure', 'cause': 'duplicate',
+                 'gateway': {'currency': 'USD', 'amount': 5}, 'surplus': [{'currency': 'USD', 'amount': 5}]}
+                """));
+
+        assertThat(causes()).isEmpty();
+    }
+
     @Test
     void anUnknownRowDiffersUntilItsBreakIsResolved() {
         row("reserve_hold", 5);

@@ -256,6 +256,17 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         return item == null ? null : Break.read(item.value());
     }
 
+    /** Whichever shard has its checkout by now. */
+    public @Nullable Break findOpenedHere(int number) {
+        Break found = find(number);
+        return found != null && found.shard() == shard ? found : null;
+    }
+
+    /** The highest number. */
+    public int count() {
+        return count;
+    }
+
     private @Nullable Break findOwn(int number) {
         Break found = find(number);
         return found != null && books.ownership().owns(found.subject()) ? found : null;

@@ -48,12 +48,20 @@ public record Difference(
         return atGateway != null && (cause == Cause.MISSING_IN_LEDGER || cause == Cause.DUPLICATE);
     }
 
+    /** A leg's excess may be named after a failure too, but has no row. */
+    public boolean isOfFailuresRow() {
+        return atGateway != null
+                && atGateway.type().isFailure()
+                && cause != Cause.OVER_REFUNDED
+                && cause != Cause.UNDER_REFUNDED;
+    }
+
     public Movement either() {
         return requireNonNull(atGateway == null ? inLedger : atGateway);
     }
 
     /** See {@link Booked#owner}. */
-    String owner() {
+    public String owner() {
         return checkout.isEmpty() ? seller : checkout;
     }
 
