@@ -8,10 +8,11 @@ import tools.jackson.databind.JsonNode;
 /**
  * What a journal entry posts to the clearing account for one of the gateway's operations.
  *
+ * @param owner see {@link #ownerIn}
  * @param type the operation's at the gateway, or empty if the entry doesn't tell
  * @param due whether the file must have it. Otherwise it counts only if its operation is known already
  */
-public record ClearingPosting(String operation, String type, String currency, long net, boolean due) {
+public record ClearingPosting(String operation, String owner, String type, String currency, long net, boolean due) {
     private static final String CLEARING = "gateway:clearing";
 
     /** The entries of the cluster's own operations, and the type that each has at the gateway. */
@@ -26,6 +27,11 @@ public record ClearingPosting(String operation, String type, String currency, lo
             "refund",
             "payout_paid",
             "payout");
+
+    /** The checkout of an entry, late fact or break, or else its seller. The gateway follows from it. It may be empty. */
+    static String ownerIn(JsonNode item) {
+        return item.path(item.has("checkout") ? "checkout" : "seller").asString("");
+    }
 
     /**
      * An entry outside the period isn't due. Nor is that of a break which was found some time after its operation, if that
@@ -45,6 +51,7 @@ public record ClearingPosting(String operation, String type, String currency, lo
             if (posting.path("account").asString().equals(CLEARING)) {
                 each.accept(new ClearingPosting(
                         operation,
+                        ownerIn(entry),
                         TYPES_BY_KIND.getOrDefault(entry.path("kind").asString(), ""),
                         entry.path("currency").asString(),
                         posting.path("debit").asLong() - posting.path("credit").asLong(),

@@ -1,5 +1,7 @@
 package pay.tessaly.cli.settlement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -42,7 +44,11 @@ public final class FileCheck {
     private static final class Sides {
         final Map<String, Long> inFile = new TreeMap<>();
         final Map<String, Long> inLedger = new TreeMap<>();
+        final String operation;
         int rows;
+
+        /** Whether another gateway's operation has its id too. */
+        boolean isShared;
 
         /** Whether the operation's own entry is in the period. */
         boolean isDue;
@@ -51,6 +57,10 @@ public final class FileCheck {
         String reference = "";
         String fileType = "";
         String ledgerType = "";
+
+        Sides(String operation) {
+            this.operation = operation;
+        }
 
         void leaveOutFailure(String type, String currency, long net) {
             add(inLedger, currency, -net);
@@ -81,7 +91,12 @@ public final class FileCheck {
             failures.computeIfAbsent(row.id(), _ -> new ArrayList<>(1)).add(row);
             return;
         }
-        Sides sides = sidesOf(row.id());
+        Sides first = byOperation.get(row.id());
+        String owner = ownerIn(row.reference());
+        if (first != null && !first.isShared) {
+            first.isShared = !ownerIn(first.reference).equals(owner);
+        }
+        Sides sides = sidesOf(row.id(), owner);
         add(sides.inFile, row.currency(), row.net());
         sides.rows++;
         sides.line = row.line();
@@ -89,22 +104,37 @@ public final class FileCheck {
         sides.fileType = row.type();
     }
 
+    private static String ownerIn(String reference) {
+        Matcher own = OWN_REFERENCE.matcher(reference);
+        return own.matches() ? own.group(2) : "";
+    }
+
+    /** An id is unique only at its own gateway. Where the file has one for several owners, all but the first add theirs. */
+    private String keyOf(String operation, String owner) {
+        Sides first = byOperation.get(operation);
+        String own = operation + '\n' + owner;
+        boolean isOthers = first == null
+                ? byOperation.containsKey(own)
+                : first.isShared && !ownerIn(first.reference).equals(owner);
+        return isOthers ? own : operation;
+    }
+
     /** Call it after its operation's last row. */
     public void addPosting(ClearingPosting posting) {
-        if (posting.due() || byOperation.containsKey(posting.operation())) {
-            Sides sides = sidesOf(posting.operation());
+        if (posting.due() || byOperation.containsKey(keyOf(posting.operation(), posting.owner()))) {
+            Sides sides = sidesOf(posting.operation(), posting.owner());
             sides.isDue |= posting.due() && !posting.type().isEmpty();
             sides.ledgerType = posting.type().isEmpty() ? sides.ledgerType : posting.type();
             add(sides.inLedger, posting.currency(), posting.net());
         }
     }
 
-    private Sides sidesOf(String operation) {
+    private Sides sidesOf(String operation, String owner) {
         if (byOperation.size() > MAX_IN_MEMORY) {
             throw new CommandFailure("the file and the journal differ in too many operations to list; check that it is "
                     + "this cluster's file, and give its period with --from and --before");
         }
-        return byOperation.computeIfAbsent(operation, _ -> new Sides());
+        return byOperation.computeIfAbsent(keyOf(operation, owner), _ -> new Sides(operation));
     }
 
     /** Keeps only their totals. Call it when each operation so far has all its rows, and its postings up to now. */
@@ -122,13 +152,14 @@ public final class FileCheck {
     /** Call it after the journal is read. An operation that failed late keeps its row, so its failure is left out. */
     public void addLateFact(JsonNode fact) {
         String operation = fact.path("gateway_operation").asString();
-        Sides sides = byOperation.get(operation);
+        String key = keyOf(operation, ClearingPosting.ownerIn(fact));
+        Sides sides = byOperation.get(key);
         String type = fact.path("type").asString();
         if (SettlementFile.isFailure(type)) {
             long net = takeFailuresRow(operation, type, fact);
             if (sides != null && sides.rows == 0 && !sides.isDue) {
                 // The period has only what its failure has posted, or a part of that.
-                byOperation.remove(operation);
+                byOperation.remove(key);
             } else if (sides != null) {
                 sides.leaveOutFailure(type, fact.path("currency").asString(), net);
             }
@@ -156,11 +187,15 @@ public final class FileCheck {
     public void addBreak(JsonNode found) {
         String operation = found.path("gateway_operation").asString();
         String type = found.path("type").asString();
-        Sides sides = byOperation.get(operation);
+        Sides sides = byOperation.get(keyOf(operation, ClearingPosting.ownerIn(found)));
         if (SettlementFile.isFailure(type) && !found.path("cause").asString().endsWith("_refunded")) {
             takeFailuresRow(operation, type, found.path("gateway"));
             if (sides != null) {
-                found.path("surplus").forEach(posted -> sides.leaveOutFailure(type, posted.path("currency").asString(), posted.path("amount").asLong()));
+                found.path("surplus")
+                        .forEach(posted -> sides.leaveOutFailure(
+                                type,
+                                posted.path("currency").asString(),
+                                posted.path("amount").asLong()));
             }
             return;
         }
@@ -187,14 +222,14 @@ public final class FileCheck {
         });
     }
 
-    /** For each operation that the journal lacks, the API's path of the saga that its reference names. */
+    /** By the key of each operation that the journal lacks, the API's path of the saga that its reference names. */
     public Map<String, String> unpostedSagas() {
         Map<String, String> paths = new LinkedHashMap<>();
-        byOperation.forEach((operation, sides) -> {
+        byOperation.forEach((key, sides) -> {
             Matcher reference = OWN_REFERENCE.matcher(sides.reference);
             if (sides.inLedger.isEmpty() && reference.matches()) {
                 paths.put(
-                        operation,
+                        key,
                         reference.replaceFirst(
                                 switch (reference.group(1)) {
                                     case "p" -> "/v1/sellers/$2/payouts/$3";
@@ -207,9 +242,8 @@ public final class FileCheck {
     }
 
     /** Leaves out an operation whose saga is still open, since its entries are yet to come. */
-    public void excuse(String operation) {
-        byOperation.remove(operation);
-        failures.remove(operation);
+    public void excuse(String key) {
+        failures.remove(requireNonNull(byOperation.remove(key)).operation);
         inFlight++;
     }
 
@@ -233,11 +267,11 @@ public final class FileCheck {
 
     public List<Difference> differences() {
         List<Difference> found = new ArrayList<>();
-        byOperation.forEach((operation, sides) -> {
+        byOperation.values().forEach(sides -> {
             if (sides.differ()) {
                 found.add(new Difference(
                         cause(sides),
-                        operation,
+                        sides.operation,
                         sides.rows == 0 ? null : sides.line,
                         sides.fileType,
                         money(sides.inFile),
@@ -245,14 +279,16 @@ public final class FileCheck {
                         money(sides.inLedger)));
             }
         });
-        failures.values().stream().flatMap(List::stream).forEach(row -> found.add(new Difference(
-                "missing_in_ledger",
-                row.id(),
-                row.line(),
-                row.type(),
-                List.of(new Money(row.currency(), row.net())),
-                "",
-                List.of())));
+        failures.values().stream()
+                .flatMap(List::stream)
+                .forEach(row -> found.add(new Difference(
+                        "missing_in_ledger",
+                        row.id(),
+                        row.line(),
+                        row.type(),
+                        List.of(new Money(row.currency(), row.net())),
+                        "",
+                        List.of())));
         found.sort(Comparator.comparing(Difference::line, Comparator.nullsLast(Comparator.naturalOrder())));
         return found;
     }

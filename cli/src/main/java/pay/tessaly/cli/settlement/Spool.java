@@ -60,7 +60,12 @@ public final class Spool implements Closeable {
 
     /** Call it after the last row. */
     public void add(ClearingPosting posting) {
-        item.clear().flag(false).text(posting.operation()).text(posting.type()).text(posting.currency());
+        item.clear()
+                .flag(false)
+                .text(posting.operation())
+                .text(posting.owner())
+                .text(posting.type())
+                .text(posting.currency());
         append(posting.operation(), item.number(posting.net()).flag(posting.due()));
     }
 
@@ -100,7 +105,7 @@ public final class Spool implements Closeable {
         if (in.flag()) {
             check.addRow(new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number()));
         } else {
-            check.addPosting(new ClearingPosting(in.text(), in.text(), in.text(), in.number(), in.flag()));
+            check.addPosting(new ClearingPosting(in.text(), in.text(), in.text(), in.text(), in.number(), in.flag()));
         }
     }
 

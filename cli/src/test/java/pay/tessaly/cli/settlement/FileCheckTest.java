@@ -109,13 +109,25 @@ class FileCheckTest {
         entry("break_shortfall", -5);
         entry("break_surplus", 5);
 
-        check.addBreak(json("{'gateway_operation': 'op', 'type': 'refund', 'cause': 'missing_in_ledger', 'gateway': {}}"));
+        check.addBreak(
+                json("{'gateway_operation': 'op', 'type': 'refund', 'cause': 'missing_in_ledger', 'gateway': {}}"));
         check.addBreak(json("""
                 {'gateway_operation': 'op', 'type': 'refund_failure', 'cause': 'duplicate',
                  'gateway': {'currency': 'USD', 'amount': 5}, 'surplus': [{'currency': 'USD', 'amount': 5}]}
                 """));
 
         assertThat(causes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, ''", "1, wrong_amount wrong_amount"})
+    void twoGatewaysOperationsWithOneIdAreComparedApart(long error, String causes) {
+        check.addRow(new SettlementFile.Row(2, "op", "capture", "t:c:one:s:1", "USD", 9 + error));
+        check.addRow(new SettlementFile.Row(3, "op", "refund", "t:r:two:r:1", "USD", -5 - error));
+        entry("refund_paid", -5, "two");
+        entry("sale", 9, "one");
+
+        assertThat(causes()).isEqualTo(causes);
     }
 
     @Test
@@ -137,7 +149,7 @@ class FileCheckTest {
                 spool.add(new SettlementFile.Row(each, "op" + each, "capture", "", "USD", each == 9 ? 4 : 5));
             }
             for (int each = operations; each > 0; each--) {
-                spool.add(new ClearingPosting("op" + each, "capture", "USD", 5, true));
+                spool.add(new ClearingPosting("op" + each, "", "capture", "USD", 5, true));
             }
             spool.drainInto(check, _ -> {});
         }
@@ -152,11 +164,15 @@ class FileCheckTest {
     }
 
     private void entry(String kind, long net) {
+        entry(kind, net, "c");
+    }
+
+    private void entry(String kind, long net, String checkout) {
         ClearingPosting.forEachIn(
                 json("""
-                {'gateway_operation': 'op', 'kind': '%s', 'currency': 'USD', 'posted_at': '2027-01-01T00:00:00Z',
+                {'gateway_operation': 'op', 'kind': '%s', 'checkout': '%s', 'currency': 'USD', 'posted_at': '2027-01-01T00:00:00Z',
                  'postings': [{'account': 'gateway:clearing', 'debit': %d, 'credit': %d}]}
-                """.formatted(kind, Math.max(net, 0), Math.max(-net, 0))),
+                """.formatted(kind, checkout, Math.max(net, 0), Math.max(-net, 0))),
                 Instant.MIN,
                 Instant.MAX,
                 check::addPosting);
