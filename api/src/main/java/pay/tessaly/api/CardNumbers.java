@@ -3,6 +3,7 @@ package pay.tessaly.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,7 @@ final class CardNumbers {
     private static final int USUAL_DIGITS = 16;
     private static final int GROUP_DIGITS = 4;
     private static final int AMEX_FIRST_GROUPS_DIGITS = 10;
+    private static final int IBAN_MODULUS = 97;
 
     /** A number, an expiry with a four-digit year, and a security code. */
     private static final int MAX_RUN_DIGITS = 26;
@@ -29,12 +31,13 @@ final class CardNumbers {
                     "[A-Za-z][A-Za-z0-9]*_[A-Za-z0-9_-]+",
                     "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}",
                     "(?=[0-9]*[A-Fa-f])([0-9a-f]{16}|\\p{XDigit}{24,})",
-                    // After three groups of four, a year is a card's last group, and its expiry follows.
+                    "(?<= )(19[0-9]|20[0-3])[0-9]-[01][0-9]-[0-3][0-9](T[0-9:.]+Z?)?",
+                    // Otherwise a year after three groups of four is a card's last group, and its expiry follows.
                     "(?<![0-9]{4}.[0-9]{4}.[0-9]{4}.)(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9:.]+Z?)?",
-                    "[0-9]{1,3}\\.[0-9]{10,17}",
-                    "(?<=/)[0-9]{12,14}",
+                    "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{10,17}",
+                    "(?<=/)(?<!\\b[0-9]{2}/[0-9]{2}/)[0-9]{12,14}",
                     // An IBAN, and a parcel's number at the US Postal Service.
-                    "[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?",
+                    "(?<iban>[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?)",
                     "9[2-5][0-9]{2}( [0-9]{4}){4,5} [0-9]{2}",
                     "[0-9]{1,2}(?<mark>[-/.])[0-9]{1,2}\\k<mark>(19|20)?[0-9]{2}(?!\\k<mark>[0-9])",
                     "([01]?[0-9]|2[0-3]):[0-5][0-9](:[0-5][0-9]([.,][0-9]{1,9})?)?Z?",
@@ -43,7 +46,7 @@ final class CardNumbers {
             + ")(?![A-Za-z0-9])");
 
     /** How a URL or JSON writes what stands between two groups. */
-    private static final Pattern ESCAPED = Pattern.compile("%2[0Dd]|\\\\[nrt]");
+    private static final Pattern ESCAPED = Pattern.compile("%2\\p{XDigit}|%3[ABDabd]|\\\\[nrt]");
 
     private static final Pattern ISSUED = Pattern.compile(String.join(
             "|",
@@ -79,7 +82,7 @@ final class CardNumbers {
             return false;
         }
         for (List<String> groups : digitRuns(
-                HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll("x"))) {
+                HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll(CardNumbers::masked))) {
             for (int first = 0; first < groups.size(); first++) {
                 if (startsWithCardNumber(groups.subList(first, groups.size()), isCard)) {
                     return true;
@@ -87,6 +90,21 @@ final class CardNumbers {
             }
         }
         return false;
+    }
+
+    /** A scheme's two capitals and a card's number have the shape of a short IBAN, and seldom its check digits. */
+    private static String masked(MatchResult harmless) {
+        String iban = harmless.group("iban");
+        if (iban == null) {
+            return "x";
+        }
+        String plain = iban.replace(" ", "");
+        int rest = 0;
+        for (char each : (plain.substring(GROUP_DIGITS) + plain.substring(0, GROUP_DIGITS)).toCharArray()) {
+            rest = (rest * (Character.isDigit(each) ? 10 : 100) + Character.digit(each, Character.MAX_RADIX))
+                    % IBAN_MODULUS;
+        }
+        return rest == 1 || plain.length() > 2 + MAX_DIGITS ? "x" : iban;
     }
 
     /** Nearly every checkout's texts end here, so this allocates nothing. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CardNumbersTest {
     @ParameterizedTest
@@ -57,6 +58,11 @@ class CardNumbersTest {
                 "4533 0868 2385 2055/12/28",
                 "n=4242%204242%204242%204242",
                 "{\"n\": \"4242\\n4242\\n4242\\n4242\"}",
+                "MC5555555555554444",
+                "AX378282246310005",
+                "12.28.4242424242424242",
+                "12/28/30569309025904",
+                "{%22n%22:%224242424242424242%22}",
                 "4222222222222",
                 "6205 5000 0000 0000 004"
             })
@@ -74,6 +80,7 @@ class CardNumbersTest {
                 "4242424242424241",
                 "4242",
                 "card ending in 4242",
+                "DK5000400440116243",
                 "see order_4242424242424242, please"
             })
     void aTokenPasses(String text) {
@@ -85,6 +92,12 @@ class CardNumbersTest {
     @ValueSource(longs = {1_799_318_400_000L, 1_799_318_400_000_000L, 20_270_107_104_500L})
     void timesPassWhateverTheirLastDigit(long time) {
         assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursIn);
+    }
+
+    @Test
+    @ExpectedToFail(value = "card-number-after-two-capitals-is-stored", withExceptions = AssertionError.class)
+    void aCardNumberThatIsWrittenAsAFractionIsFound() {
+        assertThat(CardNumbers.occursIn("1.4242424242424242")).isTrue();
     }
 
     @Test
@@ -109,7 +122,7 @@ class CardNumbersTest {
                 "ddMMyyyy-ddMMyyyy",
                 "yyyyMMdd HHmmss",
                 "yyyy-MM-dd'T'HH:mm:ss.SSS'624504+0100'",
-                "'orders 4711 4712' yyyy-MM-dd"
+                "'orders 4711 4712 4713' yyyy-MM-dd"
             })
     void noDateIsTakenForACardNumber(String form) {
         assertThat(LongStream.range(0, 20_000)

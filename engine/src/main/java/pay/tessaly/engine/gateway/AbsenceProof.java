@@ -108,6 +108,17 @@ public final class AbsenceProof {
                 .orElse(null);
     }
 
+    /** Whether a row that isn't understood has the reference, and no amount that tells it from the call's own row. */
+    boolean mayBeInUnknownRow() {
+        InFlightCall open = dispatcher.find(ref);
+        return CallSafety.movesMoney(ref.kind())
+                && rows().map(Settlements.Row::movement)
+                        .anyMatch(row -> row.type().isUnknown()
+                                && (open == null
+                                        || row.currency().isEmpty()
+                                        || Math.abs(row.amount()) == open.call().amount()));
+    }
+
     private Stream<Settlements.Row> rows() {
         String reference = dispatcher.feed().references().reference(ref);
         return dispatcher.feed().rowsOf(ref.owner()).stream()
@@ -125,8 +136,7 @@ public final class AbsenceProof {
         if (!CallSafety.movesMoney(ref.kind())) {
             return Long.MAX_VALUE;
         }
-        return rows().anyMatch(row ->
-                        callOf(row) != null || row.movement().type().isUnknown())
+        return settledOperation() != null || mayBeInUnknownRow()
                 ? ShardFeed.NEVER
                 : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(gateway().placeOf(ref)));
     }

@@ -26,6 +26,7 @@ final class FeedPage implements Iterator<Row> {
     private static final int MAX_REFERENCE_CHARS = 200;
     private static final Pattern OWN_REFERENCE =
             Pattern.compile("[0-9a-z-]{1,32}:[a-z]:[\\w.-]{1,64}:[\\w.-]{0,64}:[0-9]{1,9}");
+    private static final Pattern ROW_START = Pattern.compile("\"?([0-9]{1,18})\"?,");
 
     private final byte[] csv;
     private final long lastAskedSeq;
@@ -39,6 +40,27 @@ final class FeedPage implements Iterator<Row> {
         records = recordsOf(csv);
         seq = afterSeq;
         lastAskedSeq = afterSeq + limit;
+    }
+
+    /**
+     * The seq of the last row, if whole lines that are no rows follow it, and otherwise 0. They may be the rest of its last
+     * cell, or an error in place of further rows.
+     */
+    static long seqBeforeLooseEnd(byte[] csv) {
+        int end = csv.length - 1;
+        if (end < 0 || csv[end] != '\n') {
+            return 0;
+        }
+        for (int start = end; start > 0; start--) {
+            if (csv[start - 1] == '\n') {
+                Matcher row = ROW_START.matcher(new String(csv, start, end - start, UTF_8));
+                if (row.lookingAt()) {
+                    return end == csv.length - 1 ? 0 : Long.parseLong(row.group(1));
+                }
+                end = start - 1;
+            }
+        }
+        return 0;
     }
 
     private static Iterator<String[]> recordsOf(byte[] csv) {

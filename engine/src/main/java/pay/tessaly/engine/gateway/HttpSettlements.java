@@ -1,5 +1,7 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Iterator;
 import java.util.function.Consumer;
 import pay.tessaly.http.Headers;
@@ -11,11 +13,26 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
 
     @Override
     public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        fetch(afterSeq, limit, failed, csv -> {
+            long lastSeq = FeedPage.seqBeforeLooseEnd(csv);
+            if (lastSeq <= afterSeq || lastSeq >= afterSeq + limit) {
+                then.accept(new FeedPage(csv, afterSeq, limit));
+                return;
+            }
+            // If no row follows, the page lacks none, and is read as a full one.
+            fetch(lastSeq, 1, failed, next -> {
+                boolean isWhole = new String(next, UTF_8).strip().matches("\\W*seq[^\\n]*");
+                then.accept(new FeedPage(csv, afterSeq, isWhole ? (int) (lastSeq - afterSeq) : limit));
+            });
+        });
+    }
+
+    private void fetch(long afterSeq, int limit, Consumer<String> failed, Consumer<byte[]> then) {
         Request request = Request.get(
                 "/v1/settlements?after=" + afterSeq + "&limit=" + limit, Headers.of("authorization", "Bearer " + key));
         endpoint.send(request, TIMEOUT_MS, response -> {
             if (response.status() == 200) {
-                then.accept(new FeedPage(response.body(), afterSeq, limit));
+                then.accept(response.body());
             } else {
                 failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
             }

@@ -310,7 +310,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                             nowMs,
                             dispatcher.scheduler().safeWindowMs(),
                             absence().vouchedMs());
-            if (proved != null) {
+            if (proved != null && !absence().mayBeInUnknownRow()) {
                 dispatcher.report(this, new Outcome(ref(), proved, ""));
                 return;
             }
@@ -379,8 +379,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         return !over && safety == null && requests == 0;
     }
 
-    /** Returns false if the gateway has the operation, which then only the gateway can decide. */
+    /** Returns false if the gateway has the operation or its feed may, which then only the gateway can decide. */
     boolean failByOperator() {
+        if (absence().mayBeInUnknownRow()) {
+            return false;
+        }
         if (lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH) {
             // If it was pending, the gateway no longer shows it.
             pending = null;

@@ -141,6 +141,25 @@ class FeedReadingTest {
     }
 
     @Test
+    void aLineBreakInTheFeedsLastCellHoldsNoRowUp() {
+        String rows = "1,a,chargeback,r,op,USD,9,t\n2,b,fee,,,USD,7,card fees\nJanuary\n";
+        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> answering(
+                        HEADER + (request.target().contains("after=0") ? rows : ""))
+                .send(request, timeoutMs, then);
+        List<String> ids = new ArrayList<>();
+
+        new HttpSettlements(feed, "key")
+                .read(
+                        0,
+                        10,
+                        page -> page.forEachRemaining(
+                                row -> ids.add(row.movement().id())),
+                        _ -> {});
+
+        assertThat(ids).containsExactly("a", "b");
+    }
+
+    @Test
     void aShortRowThatFillsItsPageIsNotTakenForACut() {
         assertThat(rowsOf("1,op,fee,,USD,5,t", 1)).hasSize(1);
     }

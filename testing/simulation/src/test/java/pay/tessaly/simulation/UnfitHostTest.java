@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.world.Machine;
@@ -76,6 +78,17 @@ class UnfitHostTest {
 
         three.machine("n2").kill();
         assertThat(submit(three, healthy, "short-and-dead")).isEqualTo(429);
+    }
+
+    @Test
+    @ExpectedToFail(value = "checkouts-fill-short-ledger-disks", withExceptions = AssertionError.class)
+    void noCheckoutIsAcceptedWhileTheLedgerNeedsAShortDisk() {
+        World five = new World(time, Shape.small(time).withNodes(5, 0).withShards(10, 10));
+        five.found();
+        List.of("n2", "n3", "n4").forEach(name -> five.machine(name).disk().setNearlyFull(true));
+
+        assertThat(IntStream.range(0, 12).map(number -> submit(five, five.machine("n0"), "c" + number)))
+                .containsOnly(429);
     }
 
     private int submit(World cluster, Machine at, String id) {

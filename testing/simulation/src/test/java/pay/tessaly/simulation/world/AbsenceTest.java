@@ -70,7 +70,32 @@ class AbsenceTest extends DoubtWorld {
         in(HIDDEN, this::payOut);
         String[] row = world.gateway().settlements().substring(before.length()).split(",");
         String bad = String.join(",", List.of(row).subList(0, 6)) + ',' + lastCells.formatted(row[6]) + '\n';
-        String header = before.lines().findFirst().orElseThrow() + '\n';
+        serveFeed(before + bad);
+        time.passMs(20_000);
+        assertThat(settleAsFailed("p:a:p:1").status()).isEqualTo(409);
+        time.passMs(90_000);
+
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    @Test
+    void anUnknownRowOfAnotherAmountIsNotTakenForTheCalls() {
+        in("\"error_500_before\": 1", this::payOut);
+        String before = world.gateway().settlements();
+        serveFeed(before
+                + "%d,fee_1,attempt_fee,%s:p:a:p:1,,USD,25,t\n"
+                        .formatted(
+                                before.lines().count(),
+                                world.placement().orElseThrow().clusterName()));
+        time.passMs(60_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    private void serveFeed(String feed) {
+        String header = feed.lines().findFirst().orElseThrow() + '\n';
         whileAllAreDown(() -> world.gateway().intercept(request -> {
             Matcher page = Pattern.compile("/v1/settlements\\?after=([0-9]+)&limit=([0-9]+)")
                     .matcher(request.target());
@@ -79,17 +104,12 @@ class AbsenceTest extends DoubtWorld {
                     : new Response(
                             200,
                             Headers.NONE,
-                            (before + bad)
-                                    .lines()
+                            feed.lines()
                                     .skip(1 + Long.parseLong(page.group(1)))
                                     .limit(Long.parseLong(page.group(2)))
                                     .collect(Collectors.joining("\n", header, "\n"))
                                     .getBytes(UTF_8));
         }));
-        time.passMs(110_000);
-
-        assertThat(made(OperationType.PAYOUT)).hasSize(1);
-        assertThat(status(PAYOUT)).isEqualTo("paid");
     }
 
     /** The nodes forget the rows that they had read. */
