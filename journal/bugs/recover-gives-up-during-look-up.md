@@ -8,4 +8,4 @@
 
 **Fix.** That of [recover-counts-no-booking](recover-counts-no-booking.md): it books only after the wait.
 
-**Test.** None of its own; the script that first showed it passes.
+**Test.** `RecoverCommandTest`.
