@@ -20,8 +20,8 @@ import pay.tessaly.cluster.store.ShardLog;
 final class QuorumKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
 
-    /** Several heartbeats. It applies to a replica that an operator has given up. */
-    private static final long ABANDONED_SILENT_MS = 1000;
+    /** Several heartbeats. It applies to a replica that an operator has given up, and below V0_4 while a peer waits to stop. */
+    private static final long SILENT_IN_HURRY_MS = 1000;
 
     private static final long ANSWERING_MS = 500;
 
@@ -85,10 +85,12 @@ final class QuorumKeeper {
     }
 
     private boolean isGone(Consensus group, int other) {
-        if (abandonment.isPending(other)) {
-            return group.silentForMs(other) >= ABANDONED_SILENT_MS;
+        boolean callsRoll = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
+        // A node of 0.3 stops after 5 s, whether or not it may.
+        if (abandonment.isPending(other) || (!callsRoll && loop.nowMs() < stoppingUntilMs)) {
+            return group.silentForMs(other) >= SILENT_IN_HURRY_MS;
         }
-        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)
+        return callsRoll
                 ? misses(group, other) && roll.isSilentToAll(other)
                 : group.silentForMs(other) >= RollCall.SILENT_MS;
     }
@@ -130,6 +132,7 @@ final class QuorumKeeper {
                                         || (mark.excludes(other)
                                                 ? mark.saysOut(other) && !isBack(group, other)
                                                 : group.hasAnsweredSince(other, sinceMs)
-                                                        || roll.hasAnsweredSince(other, sinceMs))));
+                                                        || (roll.hasAnsweredSince(other, sinceMs)
+                                                                && roll.takesPart(other)))));
     }
 }

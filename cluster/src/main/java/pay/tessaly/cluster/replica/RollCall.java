@@ -14,7 +14,8 @@ import pay.tessaly.cluster.replica.PeerLink.Kind;
 /**
  * Finds out whether a replica is silent to all its peers, or only slow, or only out of its leader's reach. A leader that misses
  * a follower names it to the others. Each then calls it until it answers, and counts the time for itself, across leaders. An
- * answer waits for the disk no more than a report does, so whoever answers would let a peer start. Since V0_4.
+ * answer waits for the disk no more than a report does, so whoever answers would let a peer start. One that answers and takes no
+ * part counts as silent, since it may be waiting for a peer that it can't reach. Since V0_4.
  */
 final class RollCall {
     /** Longer than a restart or a network's hiccup, and well within the 20 s that the manual promises. */
@@ -88,20 +89,22 @@ final class RollCall {
     }
 
     void onAnswer(int from, Answer answer) {
-        if (isSilentHere(from)) {
+        if (isSilentHere(from) && !hasAnsweredSince(from, loop.nowMs() - FRESH_MS)) {
             // It may be this replica that was cut off, and then the others are about to answer too.
             peers.forEach(each -> each.silentMs = Math.min(each.silentMs, SILENT_MS - FRESH_MS));
         }
         Peer peer = peers.get(from);
-        peer.isCalled = false;
-        peer.silentMs = 0;
+        if (answer.takesPart) {
+            peer.isCalled = false;
+            peer.silentMs = 0;
+        }
         peer.answeredMs = loop.nowMs();
         peer.answer = answer;
     }
 
     /** Whether this replica and all that answer it, who must be a majority, have called that one in vain. */
     boolean isSilentToAll(int other) {
-        List<Integer> answering = others(id -> hasAnsweredSince(id, loop.nowMs() - FRESH_MS));
+        List<Integer> answering = others(id -> id != other && hasAnsweredSince(id, loop.nowMs() - FRESH_MS));
         return isSilentHere(other)
                 && answering.size() + 1 >= Shard.majorityOf(peers.size())
                 && answering.stream().allMatch(id -> freshAnswerOf(id).silent.contains(other));

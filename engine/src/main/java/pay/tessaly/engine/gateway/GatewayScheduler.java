@@ -208,7 +208,7 @@ public final class GatewayScheduler {
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts().answered(tookMs);
-            if (!refusing.isEmpty() && gatewayResult.isOperation()) {
+            if (!refusing.isEmpty() && inFlightCall.showsServiceUp(gatewayResult)) {
                 counts().refused(refusing.took(askedOf(inFlightCall)));
             }
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {

@@ -58,6 +58,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private boolean over;
 
     private Activity activity = Activity.QUEUED;
+    private boolean asksForCanary;
     private @Nullable CallResult lastResult;
     private int requests;
     private long pauseEndMs;
@@ -195,7 +196,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             gateway.send(call, this);
         } else {
             activity = Activity.SEARCHING;
-            if (safety.awaitsCanary(absence(), askedMs)) {
+            asksForCanary = safety.awaitsCanary(absence(), askedMs);
+            if (asksForCanary) {
                 absence().searchCanary(this::onCanary);
             } else {
                 gateway.lookUp(call, this);
@@ -215,6 +217,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** It shows as queued meanwhile, since this is no pause that a re-drive could end. */
     private void requeueAfter(long delayMs) {
         dispatcher.loop().schedule(delayMs, () -> dispatcher.scheduler().enqueue(this));
+    }
+
+    /** For an answer that is no refusal. A stored error comes from the call's own service, and a canary from any. */
+    boolean showsServiceUp(GatewayResult answer) {
+        return activity == Activity.SENDING
+                || (answer.isOperation() && !(activity == Activity.SEARCHING && asksForCanary));
     }
 
     private void onCanary(GatewayResult gatewayResult) {

@@ -47,6 +47,7 @@ public final class CardGateway implements Surroundings {
     private final Set<String> servedPages = new HashSet<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
+    private long interceptedDelayMs;
 
     CardGateway(World world) {
         this.world = world;
@@ -57,6 +58,8 @@ public final class CardGateway implements Surroundings {
             Response instead = interceptor.apply(request);
             if (instead == null) {
                 rules.handle(request, respond);
+            } else if (interceptedDelayMs > 0) {
+                time.afterMs(interceptedDelayMs, () -> respond.accept(instead));
             } else {
                 respond.accept(instead);
             }
@@ -79,6 +82,10 @@ public final class CardGateway implements Surroundings {
     /** From now on, a request that this has an answer for never reaches the gateway's rules. */
     public void intercept(Function<Request, @Nullable Response> answers) {
         interceptor = answers;
+    }
+
+    public void delayIntercepted(long delayMs) {
+        interceptedDelayMs = delayMs;
     }
 
     /** Posts a signed callback, as the gateway does when it retries an old one. */

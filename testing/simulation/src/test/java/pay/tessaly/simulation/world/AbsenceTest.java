@@ -94,6 +94,22 @@ class AbsenceTest extends DoubtWorld {
         assertThat(made(OperationType.PAYOUT)).hasSize(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "extra-row-blocks-proofs-for-good", withExceptions = AssertionError.class)
+    void aRowOfNoOperationHoldsNoProofUp() {
+        String before = world.gateway().settlements();
+        serveFeed(before
+                + "%d,op_none,payout,%s:p:z:none:1,,USD,25,t\n"
+                        .formatted(
+                                before.lines().count(),
+                                world.placement().orElseThrow().clusterName()));
+        time.passMs(20_000);
+        in("\"error_500_before\": 1", this::payOut);
+        time.passMs(70_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
     private void serveFeed(String feed) {
         String header = feed.lines().findFirst().orElseThrow() + '\n';
         whileAllAreDown(() -> world.gateway().intercept(request -> {

@@ -52,17 +52,42 @@ class FeedOrderTest {
         assertThat(readAll(100)).containsExactly("checkout.completed c", "funds.released c", "refund.succeeded c");
     }
 
+    @Test
+    @ExpectedToFail(value = "due-release-comes-before-its-sale", withExceptions = AssertionError.class)
+    void aReleaseThatIsDueAtOnceComesAfterItsSale() {
+        String due = ORDER.replace("\"payable_on_release\": true", "\"payable_at\": \"2020-01-01T00:00:00Z\"");
+        List<String> events = new ArrayList<>();
+        String cursor = "";
+        for (int sale = 0; sale < 200; sale++) {
+            world.client().insist("PUT", "/v1/checkouts/c" + sale, due, _ -> {});
+            for (int polls = 0; polls < 5; polls++) {
+                cursor = readPage(cursor, 100, events).path("next").asString();
+            }
+        }
+        time.passMs(5000);
+        readPage(cursor, 1000, events);
+
+        for (int sale = 0; sale < 200; sale++) {
+            assertThat(events).containsSubsequence("checkout.completed c" + sale, "funds.released c" + sale);
+        }
+    }
+
+    private JsonNode readPage(String cursor, int limit, List<String> events) {
+        JsonNode page = world.client().get("/v1/events?limit=" + limit + "&after=" + cursor);
+        for (JsonNode event : page.path("events")) {
+            JsonNode data = event.path("data");
+            events.add(event.path("type").asString()
+                    + ' '
+                    + data.path(data.has("checkout") ? "checkout" : "id").asString());
+        }
+        return page;
+    }
+
     private List<String> readAll(int limit) {
         List<String> events = new ArrayList<>();
         String cursor = "";
         for (int left = 2000; left > 0; left--) {
-            JsonNode page = world.client().get("/v1/events?limit=" + limit + "&after=" + cursor);
-            for (JsonNode event : page.path("events")) {
-                JsonNode data = event.path("data");
-                events.add(event.path("type").asString()
-                        + ' '
-                        + data.path(data.has("checkout") ? "checkout" : "id").asString());
-            }
+            JsonNode page = readPage(cursor, limit, events);
             if (!page.path("more").asBoolean()) {
                 return events;
             }

@@ -67,6 +67,17 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
+    @ExpectedToFail(value = "slow-rejections-strand-refunds", withExceptions = AssertionError.class)
+    void slowlyRejectedRefundsFailAcrossAPlannedRestart() {
+        world.gateway().delayIntercepted(2000);
+        List<String> refunds = refundsThatGet(REJECTION);
+        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
     void rejectedRefundsFailAcrossAPlannedRestartInTheirFirstTenSeconds() {
         List<String> refunds = refundsThatGet(REJECTION);
         Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");

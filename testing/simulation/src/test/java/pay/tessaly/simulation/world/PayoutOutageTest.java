@@ -1,0 +1,65 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Request;
+import pay.tessaly.simulation.fault.Probe;
+
+/** The gateway's payout service is down, and the rest of it is well. */
+class PayoutOutageTest extends DoubtWorld {
+    private static final int PAYOUTS = 600;
+
+    @Test
+    void aStoredErrorShowsThatTheServiceIsBack() {
+        Set<String> spoiled = new HashSet<>();
+        long backAtMs = time.nowMs() + 25_000;
+        world.gateway().intercept(request -> {
+            if (!isPayout(request)) {
+                return null;
+            }
+            String key = request.headers().get("idempotency-key");
+            if (time.nowMs() < backAtMs) {
+                spoiled.add(key);
+                return json(503, "{}");
+            }
+            return spoiled.contains(key) ? STORED_ERROR : null;
+        });
+        payOutMany();
+
+        time.passMs(backAtMs + 60_000 - time.nowMs());
+
+        assertThat(made(OperationType.PAYOUT)).hasSize(PAYOUTS);
+    }
+
+    @Test
+    void aCanaryDoesNotShowThatTheServiceIsBack() {
+        long refusedFromMs = time.nowMs() + 15_000;
+        world.gateway()
+                .intercept(request -> isPayout(request) ? json(time.nowMs() < refusedFromMs ? 504 : 503, "{}") : null);
+        payOutMany();
+        List<Integer> statuses = new ArrayList<>();
+
+        for (int sale = 0; sale < 600; sale++) {
+            world.client().call("PUT", "/v1/checkouts/c" + sale, Probe.CHECKOUT, reply -> statuses.add(reply.status()));
+            time.passMs(100);
+        }
+
+        assertThat(statuses).hasSizeGreaterThan(590).doesNotContain(429);
+    }
+
+    private static boolean isPayout(Request request) {
+        return request.target().equals("/v1/payouts");
+    }
+
+    private void payOutMany() {
+        for (int number = 0; number < PAYOUTS; number++) {
+            world.client().insist("PUT", PAYOUT + number, "{\"currency\": \"USD\", \"amount\": 1}", _ -> {});
+        }
+    }
+}
