@@ -8,4 +8,6 @@
 
 **Fix.** The command asks for the stage, books only after the wait, and reports the most that any of its calls had taken up. If a seller is overstated, some may not have been booked, so it reports the last call's count, which may be too low. No cost.
 
-**Test.** `BackupIT`, unchanged. It failed only when the break closed first; no test forces that order.
+**Test.** `BackupIT`. It failed only when the break closed first; no test forces that order.
+
+The same test also demanded that only the payout is both booked and a break. That held only when no checkout was open in the backup, since such a checkout's rows are breaks until it has been looked up. It allows those sales, and nothing else.

@@ -9,6 +9,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +71,7 @@ class BackupIT {
                     .content()
                     .doesNotContain("is damaged");
             cluster.nodes().forEach(node -> node.process().kill());
+            Instant lostAt = Instant.now();
             List<String> moved = moneyMoved(gateway);
             gateway.checkKeys(false);
 
@@ -96,16 +98,28 @@ class BackupIT {
             assertThat(tpay(0, "recover", url)).contains("1 lost payouts", "still paused");
             List<String> named = column(admin, "/v1/reconciliation/breaks?limit=1000&status=all", "breaks", _ -> true);
             assertThat(named).hasSizeGreaterThan(1);
-            List<String> namedAndBooked = new ArrayList<>(moved);
-            namedAndBooked.addAll(column(
+            List<String> booked = booked(admin);
+            assertThat(named).doesNotHaveDuplicates();
+            assertThat(booked).doesNotHaveDuplicates();
+            assertThat(Stream.concat(named.stream(), booked.stream()).distinct())
+                    .containsExactlyInAnyOrderElementsOf(moved);
+            List<String> recovered = column(
                     admin,
                     "/v1/journal?limit=1000",
                     "entries",
                     entry -> entry.path("kind").asString().equals("payout_paid")
-                            && entry.path("payout").asString().equals("late")));
-            assertThat(Stream.concat(named.stream(), booked(admin).stream()))
-                    .as("only the payout that was recovered is both")
-                    .containsExactlyInAnyOrderElementsOf(namedAndBooked);
+                            && entry.path("payout").asString().equals("late"));
+            // No checkout has been sent again yet, so these were open in the backup.
+            List<String> lookedUp = column(
+                    admin,
+                    "/v1/journal?limit=1000",
+                    "entries",
+                    entry -> entry.path("kind").asString().equals("sale")
+                            && Instant.parse(entry.path("posted_at").asString()).isAfter(lostAt));
+            assertThat(named.stream().filter(booked::contains).filter(each -> !lookedUp.contains(each)))
+                    .as("but for the sales that were looked up, only the payout that was recovered is both")
+                    .hasSize(1)
+                    .isEqualTo(recovered);
 
             IntStream.range(0, checkouts.get()).parallel().forEach(number -> checkOut(admin, number));
             assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)

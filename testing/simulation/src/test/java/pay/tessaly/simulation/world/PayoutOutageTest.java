@@ -3,10 +3,11 @@ package pay.tessaly.simulation.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import pay.tessaly.simulation.fault.Probe;
@@ -17,18 +18,20 @@ class PayoutOutageTest extends DoubtWorld {
 
     @Test
     void aStoredErrorShowsThatTheServiceIsBack() {
-        Set<String> spoiled = new HashSet<>();
+        Map<String, String> firstKeys = new HashMap<>();
         long backAtMs = time.nowMs() + 25_000;
         world.gateway().intercept(request -> {
             if (!isPayout(request)) {
                 return null;
             }
             String key = request.headers().get("idempotency-key");
+            String reference =
+                    Json.MAPPER.readTree(request.body()).path("reference").asString();
+            boolean isSpoiled = firstKeys.computeIfAbsent(reference, _ -> key).equals(key);
             if (time.nowMs() < backAtMs) {
-                spoiled.add(key);
                 return json(503, "{}");
             }
-            return spoiled.contains(key) ? STORED_ERROR : null;
+            return isSpoiled ? STORED_ERROR : null;
         });
         payOutMany();
 
