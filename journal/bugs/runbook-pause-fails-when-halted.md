@@ -6,6 +6,14 @@
 
 **Cause.** A pause is a setting, which the directory must commit, and the directory is halted with the other shards. Accepting a loss pauses nothing, unlike a restore.
 
-**Open.** No fix has been tried. A node that pauses intake once the directory is back leaves a gap, in which the other shards already serve. The likely fix is that a shard which goes on after a loss starts paused by itself, until the directory has recorded the pause. The runbook says to stop the clients meanwhile.
+**Fix.** A replica that can start only on an accepted loss stays halted until its node has had the directory pause all intake, and has told the other nodes (`LossPause`). The directory itself goes on at once, and asks for the same pause.
+So the pause is on disk before any shard serves, and a crash in between only halts the shard again. It is an operator's pause, so it needs no new message or format, and `tpay resume` lifts it.
 
-**Test.** `OpenOutagesTest.intakeIsPausedWhenShardsGoOnAfterALoss`, expected to fail.
+The first idea was a pause in each shard's own log. That needs a new command and a way to lift it, and leaves the shards that lost nothing open.
+
+The pause rests on the directory, which may be among the losses. One that had lost every copy stopped its nodes at its first command, and one that went back gave out versions that the nodes had already seen, and so ignored.
+Its leader now first takes back the newest placement that its node has.
+
+**Cost.** After an accepted loss an operator must resume intake, and no shard goes on while the directory is down.
+
+**Test.** `AcceptedLossTest`, the suite `double-loss`, and `DamagedDataIT`.

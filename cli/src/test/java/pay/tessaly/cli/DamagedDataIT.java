@@ -188,6 +188,8 @@ class DamagedDataIT {
                                 .asString())
                         .isEqualTo("completed");
             }
+            assertThat(cluster.checkOut(1, "after-the-loss", "").detail()).contains("paused");
+            cluster.api(1).require("POST", "/v1/intake/checkouts/resume", "");
             cluster.complete(1, "after-the-loss");
             assertThat(cluster.api(1)
                             .require("GET", "/v1/accounts/gateway:clearing?currency=USD", "")

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Api;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.events.EventViews;
+import pay.tessaly.api.operations.LossPause;
 import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.backoffice.events.EventsExtension;
 import pay.tessaly.backoffice.events.Receiver;
@@ -99,6 +100,11 @@ public final class Server {
             Reactor first = node.reactors().getFirst();
             first.loop().execute(() -> ProfileInForce.share(first, self, declared));
         }
+        new LossPause(
+                        node.reactors().getFirst(),
+                        node.settingsReach(),
+                        config.node().lossConsent())
+                .start();
         routes = Routes.of(
                 config,
                 node,

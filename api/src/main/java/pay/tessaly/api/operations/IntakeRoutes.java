@@ -41,7 +41,7 @@ public final class IntakeRoutes {
                 });
     }
 
-    private static String value(Placement placement, Intake kind, boolean paused) {
+    static String value(Placement placement, Intake kind, boolean paused) {
         if (!RestoredSettings.pauses(placement, kind)) {
             return paused ? "yes" : "";
         }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -40,7 +41,7 @@ public final class Directory implements StateMachine {
     public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
         switch (DirectoryCommand.read(command)) {
             case DirectoryCommand.Replace(Placement next) -> {
-                if (committed == null || next.version() == committed.version() + 1) {
+                if (committed == null || next.version() > committed.version()) {
                     adopt(next);
                 }
             }
@@ -119,6 +120,22 @@ public final class Directory implements StateMachine {
     /** Until its first command, that is the placement that the cluster was founded with. */
     Placement placement() {
         return committed == null ? reactor.view().placement() : committed;
+    }
+
+    /**
+     * The newest placement that this node has, if the directory lacks it. For a leader that means an accepted loss. The nodes
+     * would ignore all that it decided until its versions had passed theirs.
+     */
+    @Nullable
+    Placement forgotten() {
+        Placement known = reactor.view().settings().newest();
+        if (known == null || !known.isFounded()) {
+            return null;
+        }
+        boolean isAhead = committed == null
+                || (known.version() > committed.version()
+                        && known.featureLevel().atLeast(FeatureLevel.V0_4));
+        return isAhead ? known : null;
     }
 
     @Override

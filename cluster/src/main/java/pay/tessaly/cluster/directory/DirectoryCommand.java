@@ -12,7 +12,7 @@ import pay.tessaly.cluster.placement.Placement;
 
 /** Everything that can change the directory. */
 public sealed interface DirectoryCommand extends Encodable {
-    /** From the directory's own leader, until the cluster is founded. It is ignored unless it is the very next version. */
+    /** From the directory's own leader, until the cluster is founded, or after a loss. It is ignored unless it is newer. Only from V0_4 on does it skip versions. */
     record Replace(Placement next) implements DirectoryCommand {}
 
     /**

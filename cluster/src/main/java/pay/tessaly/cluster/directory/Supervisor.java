@@ -53,6 +53,9 @@ final class Supervisor implements LeaderRole {
         if (!directory.placement().isFounded()) {
             return Answer.unavailable("the cluster is being founded");
         }
+        if (directory.forgotten() != null) {
+            return Answer.unavailable("the directory is taking back what it lost");
+        }
         return asked instanceof DirectoryCommand.SetState change && change.state() != Member.State.ACTIVE
                 ? refusalToEmpty(change.node())
                 : null;
@@ -136,6 +139,11 @@ final class Supervisor implements LeaderRole {
         }
         nextRoundMs = loop.nowMs() + roster.periodMs() / ROUNDS_PER_HEARTBEAT;
         roster.refresh();
+        Placement forgotten = directory.forgotten();
+        if (forgotten != null) {
+            leader.propose(new DirectoryCommand.Replace(forgotten));
+            return;
+        }
         Placement now = directory.placement();
         // All that follows depends only on these two, so a cluster at rest isn't planned again.
         if (!roster.takeNews() && now.version() == plannedVersion) {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
@@ -38,12 +39,19 @@ final class Halt {
         if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && !(isTold && toldOf.equals(rule.furthest()))) {
             isTold = true;
             toldOf = rule.furthest();
-            consent.offer(shard.id(), toldOf, loop.nowMs(), name -> advise(shard, name));
+            Consumer<String> tell = rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, name);
+            consent.offer(shard.id(), toldOf, loop.nowMs(), tell);
         }
     }
 
     boolean shows(RestartRule rule, Shard shard) {
         return rule.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
+    }
+
+    private static void explainWait(Shard shard, String name) {
+        LOG.warn("""
+                shard {} goes on as soon as intake is paused, which takes a working directory. \
+                If this node is restarted before that, it needs --accept-data-loss={}""", shard.id(), name);
     }
 
     private static void advise(Shard shard, String name) {
@@ -52,7 +60,7 @@ final class Halt {
                 """
                 shard {} is halted: {} of its replicas ({}) have lost their data, so the rest may lack acknowledged writes. \
                 {}Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
-                to go on from what is left, and then reconcile""",
+                to go on from what is left with intake paused. Then reconcile, and resume""",
                 shard.id(),
                 shard.majority() == 2 ? "two" : "three",
                 shard.assignments(),

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -20,12 +21,17 @@ import pay.tessaly.cluster.store.LogPosition;
  * An operator's word that halted shards may go on from whatever their replicas still have. A halt is logged with a name, which
  * stands for the halts that this run has logged so far, and for what was left of each shard then. A name counts only at the
  * next start. So it can't accept a later loss, or a greater one.
+ *
+ * <p>What is left may lack payments that were made, so a shard goes on only once new work is paused.
  */
 public final class LossConsent {
     private static final String FILE = "last-run";
 
     /** Shards that one fault halts are found within this time, and share a name. */
     static final long SAME_FAULT_MS = 3000;
+
+    /** How long the finding stands that new work is paused. A shard that needs it later has it looked at again. */
+    private static final long PAUSE_STANDS_MS = 2000;
 
     /** @param left the end of the furthest log among the shard's replicas */
     private record Loss(String name, int shard, LogPosition left) {
@@ -41,6 +47,10 @@ public final class LossConsent {
     private final String run;
     private final ForcedStart forcedStart = new ForcedStart();
     private final Map<Integer, LogPosition> accepted = new ConcurrentHashMap<>();
+
+    private final AtomicBoolean isPausing = new AtomicBoolean();
+    private @Nullable Runnable pauser;
+    private volatile long pausedUntilMs = Long.MIN_VALUE;
 
     // Only the writer uses these.
     private final List<Loss> logged = new ArrayList<>();
@@ -96,6 +106,28 @@ public final class LossConsent {
     @Nullable
     LogPosition take(int shard) {
         return accepted.remove(shard);
+    }
+
+    /** Whether new work is known to be paused. If not, a pause is begun. Any thread may call it. */
+    boolean requirePause(long nowMs) {
+        if (nowMs < pausedUntilMs) {
+            return true;
+        }
+        if (pauser != null && isPausing.compareAndSet(false, true)) {
+            pauser.run();
+        }
+        return false;
+    }
+
+    /** Before the node starts. The task pauses new work, however long that takes, and then calls {@link #onPaused}. */
+    public void pauseBy(Runnable task) {
+        pauser = task;
+    }
+
+    /** The directory has saved the pause, and the other nodes have been told. */
+    public void onPaused(long nowMs) {
+        pausedUntilMs = nowMs + PAUSE_STANDS_MS;
+        isPausing.set(false);
     }
 
     /** The lesser consent, which a running node can be given. */

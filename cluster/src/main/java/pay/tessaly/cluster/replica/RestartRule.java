@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -61,6 +62,9 @@ final class RestartRule {
     private boolean inherited;
     private boolean isInheritanceDurable;
     private @Nullable LogPosition acceptedBeyond;
+    private BooleanSupplier pause = () -> true;
+    private boolean hasPaused;
+    private boolean awaitsPause;
     private final Set<Integer> abandoned = new TreeSet<>();
 
     /** @param assignment a number for the replica and its epoch, above 0 */
@@ -94,6 +98,16 @@ final class RestartRule {
     /** On an operator's word, the shard goes on in spite of a loss, as long as some log still reaches this far. */
     void acceptLossBeyond(@Nullable LogPosition left) {
         acceptedBeyond = left;
+    }
+
+    /** @param isInForce asked only when an accepted loss is all that lets this replica start, until it says yes */
+    void pauseFirst(BooleanSupplier isInForce) {
+        pause = isInForce;
+    }
+
+    /** Whether its loss is accepted, and it is halted only until new work is paused. */
+    boolean awaitsPause() {
+        return awaitsPause;
     }
 
     /** The end of the furthest log that is known, this one included. */
@@ -153,7 +167,10 @@ final class RestartRule {
         long damaged =
                 IntStream.range(0, replicas).filter(this::countsAsDamaged).count();
         boolean isAccepted = acceptedBeyond != null && !furthest().isBefore(acceptedBeyond);
-        boolean unsure = mayHaveLostData && !isAccepted && damaged > Shard.minorityOf(replicas);
+        boolean isLost = mayHaveLostData && damaged > Shard.minorityOf(replicas);
+        hasPaused = hasPaused || (isLost && isAccepted && pause.getAsBoolean());
+        awaitsPause = isLost && isAccepted && !hasPaused;
+        boolean unsure = isLost && (!isAccepted || awaitsPause);
         LogPosition furthest = furthestReported();
         if (floor == null) {
             halted = unsure;

@@ -74,6 +74,9 @@ final class Voter implements Consensus.Owner {
         rule = new RestartRule(
                 log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
         rule.acceptLossBeyond(shared.lossConsent().take(shardId));
+        // The directory saves the pause, so it can only ask for one.
+        rule.pauseFirst(
+                () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
         peers = new PeerLink(reactor, log, shard, replicaId, this::onMoved);
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);

@@ -71,28 +71,6 @@ class OpenOutagesTest {
         assertThat(getsALeader()).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "runbook-pause-fails-when-halted", withExceptions = AssertionError.class)
-    void intakeIsPausedWhenShardsGoOnAfterALoss() {
-        sell(1);
-        world.machines().forEach(Machine::cutPower);
-        world.machines().subList(1, 3).forEach(Machine::wipe);
-        world.machines().forEach(Machine::start);
-        time.passMs(10_000);
-        world.client().call("POST", "/v1/intake/checkouts/pause", "", _ -> {});
-        time.passMs(10_000);
-
-        world.machines().forEach(machine -> machine.acceptDataLoss(true));
-        world.machines().forEach(Machine::kill);
-        world.machines().forEach(Machine::start);
-        if (!time.passUntil(world::isReady, 60_000)) {
-            throw new IllegalStateException("the shards didn't go on");
-        }
-
-        assertThat(world.client().await("GET", "/v1/intake", "").text("checkouts"))
-                .isEqualTo("paused");
-    }
-
     private void sell(int count) {
         for (int number = 0; number < count; number++) {
             world.client().await("PUT", SALE + number + "?wait=9", Probe.CHECKOUT);

@@ -14,7 +14,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Two of three nodes come back empty at once, while the third lags. Every shard must halt until the operator puts a
- * disk back, which loses nothing, or accepts the loss, after which new payments must work.
+ * disk back, which loses nothing, or accepts the loss, after which new payments must work once they are resumed.
  */
 public final class DoubleLoss implements Scenario {
     private final World world;
@@ -86,7 +86,17 @@ public final class DoubleLoss implements Scenario {
     }
 
     @Override
+    public String unfinished() {
+        return !accepted || world.isReady() ? "" : "the shards have yet to go on";
+    }
+
+    @Override
     public void inspect() {
+        if (accepted) {
+            Reply intake = world.client().await("GET", "/v1/intake", "");
+            Violation.unless(intake.text("payouts").equals("paused"), "the loss paused nothing: %s", intake);
+            world.client().await("POST", "/v1/intake/checkouts/resume", "");
+        }
         for (int left = 10; left > 0; left--) {
             Reply reply = world.client().await("PUT", nextProbe() + "?wait=9", Probe.CHECKOUT);
             Violation.unless(reply.text("status").equals("completed"), "a new checkout is stuck: %s", reply);

@@ -144,6 +144,8 @@ public final class CutMoves implements Scenario {
         cutPower();
         world.machines().forEach(machine -> machine.acceptDataLoss(true));
         world.machines().forEach(Machine::start);
+        stage.await(world::isReady, "the end of the halt");
+        world.client().await("POST", "/v1/intake/checkouts/resume", "");
     }
 
     private void cutPower() {
