@@ -35,6 +35,7 @@ final class GatewayIdentity {
     private final int place;
     private final String address;
     private final Settlements feed;
+    private final FirstReference firstReference;
     private final BiConsumer<String, String> configure;
     private final Runnable changed;
 
@@ -57,10 +58,12 @@ final class GatewayIdentity {
             int place,
             HttpGateway.Endpoint endpoint,
             String key,
+            FirstReference firstReference,
             BiConsumer<String, String> configure,
             Runnable changed) {
         this.clusterSettings = clusterSettings;
         this.place = place;
+        this.firstReference = firstReference;
         this.configure = configure;
         this.changed = changed;
         address = clusterSettings.addresses().get(place);
@@ -98,7 +101,7 @@ final class GatewayIdentity {
      */
     void attend(Map<String, String> settings, FeatureLevel level, boolean offers) {
         String mark = settings.get(markSetting(place));
-        String reference = settings.get(referenceSetting(place));
+        String reference = settings.get(firstReference.setting());
         boolean settled = mark == null
                 ? !offers && address.equals(settings.get(addressSetting(place)))
                 : mark.equals(provedMark) && (reference == null ? !offers : reference.equals(provedReference));
@@ -112,7 +115,7 @@ final class GatewayIdentity {
 
     private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings, FeatureLevel level) {
         String mark = settings.get(markSetting(place));
-        String recorded = settings.get(referenceSetting(place));
+        String recorded = settings.get(firstReference.setting());
         String first;
         String reference = "";
         try {
@@ -133,18 +136,33 @@ final class GatewayIdentity {
         keySuspect = false;
         if (mark == null) {
             judgeByAddress(first, settings, level);
+            if (proved && recorded == null && !reference.isEmpty()) {
+                configure.accept(firstReference.setting(), reference);
+            }
         } else if ((first.equals(mark) && (recorded == null || recorded.equals(reference)))
                 || clusterSettings.mayStartEmpty()) {
             provedMark = mark;
             provedReference = recorded;
-            conclude("");
+            conclude(recorded == null ? judgeByOthers(reference, settings) : "");
         } else {
             conclude("--gateway %s has another settlement feed than the cluster's gateway; it could move money twice"
                     .formatted(address));
         }
-        if (proved && recorded == null && !reference.isEmpty()) {
-            configure.accept(referenceSetting(place), reference);
+    }
+
+    /** While two nodes disagree, neither is known to be right. */
+    private String judgeByOthers(String reference, Map<String, String> settings) {
+        if (!reference.isEmpty() && firstReference.attest(reference, settings)) {
+            configure.accept(firstReference.setting(), reference);
+            return "";
         }
+        return firstReference
+                .dissenter(reference, settings)
+                .filter(_ -> !clusterSettings.mayStartEmpty())
+                .map(other ->
+                        "--gateway %s has another settlement feed than that of node %s; one of the two could move money twice"
+                                .formatted(address, other))
+                .orElse("");
     }
 
     /** Names the first row with a reference by that and its place. It is empty while there may yet be one. */
@@ -201,10 +219,6 @@ final class GatewayIdentity {
 
     static String markSetting(int place) {
         return "gateway-mark/" + place;
-    }
-
-    private static String referenceSetting(int place) {
-        return "gateway-first-reference/" + place;
     }
 
     private static String addressSetting(int place) {

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.health.NodeHealth;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -47,7 +48,14 @@ public final class GatewayWatch {
         this.self = self;
         identities = IntStream.range(0, endpoints.size())
                 .mapToObj(place -> new GatewayIdentity(
-                        clusterSettings, place, endpoints.get(place), key, this::setOnce, this::report))
+                        clusterSettings,
+                        place,
+                        endpoints.get(place),
+                        key,
+                        new FirstReference(
+                                place, self, this::members, (name, value) -> configure(reactor, name, value)),
+                        this::setOnce,
+                        this::report))
                 .toList();
     }
 
@@ -102,6 +110,13 @@ public final class GatewayWatch {
         ticked = true;
     }
 
+    private List<String> members() {
+        return reactor.view().placement().members().stream()
+                .filter(member -> member.state() != Member.State.REMOVED)
+                .map(Member::name)
+                .toList();
+    }
+
     private void report() {
         NodeHealth health = reactor.view().health();
         List<String> faults = identities.stream()
@@ -118,12 +133,19 @@ public final class GatewayWatch {
     /** Of two nodes that set it at once, the first holds. */
     private void setOnce(String name, String value) {
         Placement placement = reactor.view().placement();
-        if (!placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
-            configure(reactor, name, value);
-        } else if (!placement.settings().containsKey(name)) {
+        if (!placement.settings().containsKey(name)) {
+            revise(reactor, placement, name, Map.of(name, value));
+        }
+    }
+
+    /** From V0_4 on, the changes take effect together, and only while the settings under the prefix are as they were read. */
+    static void revise(Reactor reactor, Placement read, String prefix, Map<String, String> changes) {
+        if (read.featureLevel().atLeast(FeatureLevel.V0_4)) {
             var command = new DirectoryCommand.Revise(
-                    reactor.loop().random().nextLong(), name, placement.settingsUnder(name), Map.of(name, value));
+                    reactor.loop().random().nextLong(), prefix, read.settingsUnder(prefix), changes);
             reactor.router().write(Shard.DIRECTORY_ID, command, _ -> {});
+        } else {
+            changes.forEach((name, value) -> configure(reactor, name, value));
         }
     }
 

@@ -4,9 +4,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -16,18 +18,20 @@ import pay.tessaly.cluster.statemachine.Reactor;
 /**
  * One node's part in keeping a promise of the gateway's in the cluster's settings, where each node may have been told another.
  * Any node weakens the cluster's. A node that starts with another than the cluster's also notes its own, under its name, and once
- * every member has done so, the weakest of those holds. So neither a restart nor the loss of one node brings a stronger one back.
+ * every member has done so, the weakest of those holds. A weakening voids the notes from before it, and so does the removal of a
+ * node that had noted a weaker one. So only a restart of every node since then brings a stronger one back.
  */
 final class SharedTerm<T> {
     private static final long TICK_MS = 1000;
     private static final long FOUNDING_POLL_MS = 250;
+    private static final String REMOVED = "";
 
     private final String setting;
     private final T own;
     private final Function<String, T> parse;
     private final Function<T, String> format;
     private final BinaryOperator<T> weaker;
-    private @Nullable Boolean startedWithAnother;
+    private @Nullable Boolean owesNote;
 
     SharedTerm(String setting, T own, Function<String, T> parse, Function<T, String> format, BinaryOperator<T> weaker) {
         this.setting = setting;
@@ -37,14 +41,19 @@ final class SharedTerm<T> {
         this.weaker = weaker;
     }
 
-    /** Goes on for as long as the node runs, which mends a write that crossed another. */
+    /** Goes on for as long as the node runs, which mends a write by an older node. */
     void keep(Reactor reactor, String self) {
         View view = reactor.view();
         boolean founded = view.hasPlacement() && view.placement().isFounded();
         if (founded) {
             Placement placement = view.placement();
-            changes(self, placement.members(), placement.settings(), GatewayWatch.offers(reactor))
-                    .forEach((name, value) -> GatewayWatch.configure(reactor, name, value));
+            Map<String, String> changes =
+                    changes(self, placement.members(), placement.settingsUnder(setting), GatewayWatch.offers(reactor));
+            if (changes.keySet().equals(Set.of(noteOf(self))) && !changes.containsValue(REMOVED)) {
+                changes.forEach((name, value) -> GatewayWatch.configure(reactor, name, value));
+            } else if (!changes.isEmpty()) {
+                GatewayWatch.revise(reactor, placement, setting, changes);
+            }
         }
         reactor.loop().schedule(founded ? TICK_MS : FOUNDING_POLL_MS, () -> keep(reactor, self));
     }
@@ -55,35 +64,63 @@ final class SharedTerm<T> {
      * @param offers whether it is this node's turn to write what any node could
      */
     Map<String, String> changes(String self, Collection<Member> members, Map<String, String> settings, boolean offers) {
-        String shared = settings.get(setting);
+        String sharedText = settings.get(setting);
         String ownText = format.apply(own);
-        boolean first = startedWithAnother == null;
-        if (startedWithAnother == null) {
-            startedWithAnother = shared != null && !shared.equals(ownText);
-        }
-        Map<String, String> changes = new LinkedHashMap<>();
         String noted = settings.get(noteOf(self));
-        if (noted == null ? startedWithAnother : !noted.equals(ownText)) {
+        if (owesNote == null) {
+            owesNote = sharedText != null && !sharedText.equals(ownText);
+        }
+        owesNote &= !ownText.equals(noted);
+        Map<String, String> changes = new LinkedHashMap<>();
+        if (sharedText == null) {
+            changes.put(setting, ownText);
+        } else if (offers || weakens(own, parse.apply(sharedText))) {
+            changes.putAll(review(parse.apply(sharedText), members, settings));
+        }
+        if (owesNote || (noted != null && !noted.equals(ownText))) {
             changes.put(noteOf(self), ownText);
         }
-        if (first || offers) {
-            List<Member> present = members.stream()
-                    .filter(member -> member.state() != Member.State.REMOVED)
-                    .toList();
-            List<T> notes = present.stream()
-                    .map(member -> settings.get(noteOf(member.name())))
-                    .filter(Objects::nonNull)
-                    .map(parse)
-                    .toList();
-            T agreed = notes.stream().reduce(own, weaker);
-            if (shared != null && notes.size() < present.size()) {
-                agreed = weaker.apply(agreed, parse.apply(shared));
+        return changes;
+    }
+
+    private Map<String, String> review(T shared, Collection<Member> members, Map<String, String> settings) {
+        Map<String, T> notes = new TreeMap<>();
+        settings.forEach((name, value) -> {
+            if (name.startsWith(noteOf(""))) {
+                notes.put(name, parse.apply(value));
             }
-            if (!format.apply(agreed).equals(shared)) {
-                changes.put(setting, format.apply(agreed));
-            }
+        });
+        Set<String> present = members.stream()
+                .filter(member -> member.state() != Member.State.REMOVED)
+                .map(member -> noteOf(member.name()))
+                .collect(Collectors.toSet());
+        List<T> left = notes.keySet().stream()
+                .filter(name -> !present.contains(name))
+                .map(notes::get)
+                .toList();
+        T weakest = notes.values().stream().reduce(own, weaker);
+        Map<String, String> changes = new LinkedHashMap<>();
+        if (weakens(weakest, shared)) {
+            changes.put(setting, format.apply(weaker.apply(weakest, shared)));
+            notes.forEach((name, note) -> {
+                if (!weakens(note, shared)) {
+                    changes.put(name, REMOVED);
+                }
+            });
+        } else if (!left.isEmpty()) {
+            notes.forEach((name, note) -> {
+                if (!present.contains(name) || left.stream().anyMatch(term -> weakens(term, note))) {
+                    changes.put(name, REMOVED);
+                }
+            });
+        } else if (notes.size() == present.size() && !weakest.equals(shared)) {
+            changes.put(setting, format.apply(weakest));
         }
         return changes;
+    }
+
+    private boolean weakens(T term, T other) {
+        return !weaker.apply(term, other).equals(other);
     }
 
     private String noteOf(String member) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.http.Headers;
@@ -18,6 +19,7 @@ class GatewayIdentityTest {
 
     private final Map<String, String> settings =
             new HashMap<>(clusterSettings("founded").settings());
+    private List<String> members = List.of("a");
     private Response answer = Response.NO_ANSWER;
 
     private static GatewaySettings clusterSettings(String address) {
@@ -33,8 +35,13 @@ class GatewayIdentityTest {
     }
 
     private GatewayIdentity start(String address, Response given) {
+        return run(identity("a", address, settings::put), given);
+    }
+
+    private GatewayIdentity identity(String node, String address, BiConsumer<String, String> configure) {
         HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(answer);
-        return run(new GatewayIdentity(clusterSettings(address), 0, endpoint, "key", settings::put, () -> {}), given);
+        var firstReference = new FirstReference(0, node, () -> members, configure);
+        return new GatewayIdentity(clusterSettings(address), 0, endpoint, "key", firstReference, configure, () -> {});
     }
 
     private GatewayIdentity run(GatewayIdentity identity, Response given) {
@@ -69,6 +76,24 @@ class GatewayIdentityTest {
     }
 
     @Test
+    void theFirstNodeOfAnUpgradeDoesNotDecideAloneWhichAccountIsTheClusters() {
+        members = List.of("a", "b", "c");
+        settings.put(GatewayIdentity.markSetting(0), "ca_1");
+        Response own = page("1,ca_1,capture,shop:c:1:a:1,au_2,USD,5,t\n");
+        Response other = page("1,ca_1,capture,other:c:1:a:1,au_2,USD,5,t\n");
+        GatewayIdentity misled = run(identity("a", "founded", settings::put), other);
+
+        GatewayIdentity second = run(identity("b", "founded", settings::put), own);
+        assertThat(run(misled, other).isProved()).isFalse();
+        assertThat(second.fault()).contains("than that of node a");
+
+        assertThat(run(identity("c", "founded", settings::put), own).isProved()).isTrue();
+        assertThat(run(second, own).isProved()).isTrue();
+        assertThat(run(misled, other).fault()).contains("than the cluster's gateway");
+        assertThat(start("founded", own).isProved()).isTrue();
+    }
+
+    @Test
     void anAddressThatNeverAnsweredCanBeReplaced() {
         start("founded", Response.NO_ANSWER);
 
@@ -78,9 +103,7 @@ class GatewayIdentityTest {
 
     @Test
     void nothingIsSentUntilTheClusterHasTheAddressOnRecord() {
-        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(answer);
-        var whileTheDirectoryIsDown =
-                new GatewayIdentity(clusterSettings("founded"), 0, endpoint, "key", (_, _) -> {}, () -> {});
+        GatewayIdentity whileTheDirectoryIsDown = identity("a", "founded", (_, _) -> {});
 
         assertThat(run(whileTheDirectoryIsDown, EMPTY).isProved()).isFalse();
 

@@ -30,7 +30,10 @@ class SharedTermTest {
                 .map(name -> new Member(name, name, "", List.of(), 1, Member.State.ACTIVE))
                 .toList();
         for (int second = 0; second < 3; second++) {
-            nodes.forEach((name, term) -> settings.putAll(term.changes(name, members, settings, true)));
+            nodes.forEach((name, term) -> {
+                settings.putAll(term.changes(name, members, settings, true));
+                settings.values().removeIf(String::isEmpty);
+            });
         }
     }
 
@@ -63,6 +66,33 @@ class SharedTermTest {
 
         start("c", 900);
         assertThat(agreed()).isEqualTo(800);
+    }
+
+    @Test
+    void restartsFromBeforeAWeakeningDoNotUndoIt() {
+        List.of("a", "b", "c").forEach(name -> start(name, 900));
+        start("a", 40);
+
+        start("a", 900);
+        assertThat(agreed()).isEqualTo(40);
+        nodes.remove("a");
+        run();
+        assertThat(agreed()).isEqualTo(40);
+
+        List.of("b", "c").forEach(name -> start(name, 900));
+        assertThat(agreed()).isEqualTo(900);
+    }
+
+    @Test
+    void norDoThoseFromBeforeTheLossOfItsNode() {
+        start("a", 40);
+        start("b", 100);
+        start("c", 100);
+
+        nodes.remove("a");
+        run();
+
+        assertThat(agreed()).isEqualTo(40);
     }
 
     @Test
