@@ -8,6 +8,6 @@
 
 **Fix.** Groups must be those of a card: fours, or 4, 6 and the rest. Decimals, IBANs, the US Postal Service's numbers and short numbers in a path are passed over.
 
-**Cost.** A card number in odd groups, such as 9 and 7, isn't found.
+**Cost.** A card number in odd groups, such as 9 and 7, is found only if no other number stands beside it.
 
 **Test.** `CardNumbersTest.ordinaryNumbersPass`.

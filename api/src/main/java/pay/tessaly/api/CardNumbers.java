@@ -9,12 +9,13 @@ import java.util.regex.Pattern;
 
 /**
  * Recognises a card number anywhere in a text, as a form, a card reader or a person would write one. One number in ten
- * has a valid check digit, so it must also be grouped as a card's is, and have a scheme's first digits and length.
+ * has a valid check digit, so it must also stand alone or be grouped as a card's is, and have a scheme's first digits and length.
  */
 final class CardNumbers {
     private static final int MIN_DIGITS = 12;
     private static final int MAX_DIGITS = 19;
     private static final int USUAL_DIGITS = 16;
+    private static final int AMEX_DIGITS = 15;
     private static final int GROUP_DIGITS = 4;
     private static final int AMEX_FIRST_GROUPS_DIGITS = 10;
     private static final int IBAN_MODULUS = 97;
@@ -34,7 +35,9 @@ final class CardNumbers {
                     "(?<= )(19[0-9]|20[0-3])[0-9]-[01][0-9]-[0-3][0-9](T[0-9:.]+Z?)?",
                     // Otherwise a year after three groups of four is a card's last group, and its expiry follows.
                     "(?<![0-9]{4}.[0-9]{4}.[0-9]{4}.)(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9:.]+Z?)?",
-                    "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{10,17}",
+                    // After any other digit than a lone 0, the point may as well end an item's number or an amount.
+                    "(?<![0-9]\\.)0\\.[0-9]{10,17}",
+                    "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{10,12}",
                     "(?<=/)(?<!\\b[0-9]{2}/[0-9]{2}/)[0-9]{12,14}",
                     // An IBAN, and a parcel's number at the US Postal Service.
                     "(?<iban>[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?)",
@@ -83,6 +86,10 @@ final class CardNumbers {
         }
         for (List<String> groups : digitRuns(
                 HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll(CardNumbers::masked))) {
+            String whole = String.join("", groups);
+            if ((whole.length() == AMEX_DIGITS || whole.length() == USUAL_DIGITS) && isCard.test(whole)) {
+                return true;
+            }
             for (int first = 0; first < groups.size(); first++) {
                 if (startsWithCardNumber(groups.subList(first, groups.size()), isCard)) {
                     return true;

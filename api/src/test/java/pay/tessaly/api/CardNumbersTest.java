@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CardNumbersTest {
     @ParameterizedTest
@@ -62,6 +61,12 @@ class CardNumbersTest {
                 "AX378282246310005",
                 "12.28.4242424242424242",
                 "12/28/30569309025904",
+                "1.4242424242424242",
+                "2.378282246310005",
+                "$25.00.30569309025904",
+                "10.4222222222222",
+                "card 424242424 2424242",
+                "378 282 246 310 005",
                 "{%22n%22:%224242424242424242%22}",
                 "4222222222222",
                 "6205 5000 0000 0000 004"
@@ -92,12 +97,6 @@ class CardNumbersTest {
     @ValueSource(longs = {1_799_318_400_000L, 1_799_318_400_000_000L, 20_270_107_104_500L})
     void timesPassWhateverTheirLastDigit(long time) {
         assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursIn);
-    }
-
-    @Test
-    @ExpectedToFail(value = "card-number-after-two-capitals-is-stored", withExceptions = AssertionError.class)
-    void aCardNumberThatIsWrittenAsAFractionIsFound() {
-        assertThat(CardNumbers.occursIn("1.4242424242424242")).isTrue();
     }
 
     @Test
@@ -136,6 +135,7 @@ class CardNumbersTest {
             strings = {
                 "GA1.2.#########.179#######",
                 "0.################",
+                "37.############",
                 "FR76 #### #### #### #### #### ###",
                 "9400 #### #### #### #### ##",
                 "https://shop.example/p/######/#######",
