@@ -13,6 +13,6 @@ reaches 30 s. New events, those retries and the backlog take turns.
 Passing over the types that fail was considered and dropped: a handler may as well fail for one seller.
 
 **Cost.** A receiver that fails everything gets each event once. If its status isn't 429, 502, 503 or 504, it also gets up to ten retries a second from each shard.
-Events that hang [still delay others](hanging-events-hold-up-the-rest.md).
+Events that hang are [another bug](hanging-events-hold-up-the-rest.md).
 
 **Test.** In `WebhookDeliveryTest`: `eventsThatFailHoldUpNoNewOne`, `aFirstRetryComesAfterASecondWhateverElseFails` and `anUnavailableReceiverGetsFewRetriesAndMissesNothing`.

@@ -2,13 +2,17 @@
 
 **Found by** a model's reading of the code, while it fixed [failing-events-hold-up-the-rest](failing-events-hold-up-the-rest.md).
 
-**How it showed.** In simulation, a receiver leaves a run of events unanswered. A good event behind them waits 15 s for each, beyond the first 32. Nothing is lost.
+**How it showed.** In simulation, a receiver leaves a run of events unanswered. A good event behind them waited 15 s for each, beyond the first 32. Nothing is lost.
 
-**Cause.** After eight failures in a row, a shard sends one request at a time.
+**Cause.** After eight failures in a row, a shard sent one request at a time. And retries shared their connections with new events, so enough events that hang took them all.
 
-**Fix.** None yet. A receiver that hangs on everything looks the same, and each further request holds a connection for 15 s on both sides. Any limit on
-connections leaves some run that delays the next event. Keeping the whole window open would shorten the delay 32 times, and give a stuck receiver up to 4,096 connections.
+**Fix.** Retries have a window of their own. Beside requests that hang, new events go on at ten a second, up to 128 in flight for a shard.
+We first kept the usual window of 32 for them, which left a run of 200 waiting for over a minute.
 
-**Cost.** None.
+**What stays open, and why no fix exists.** A receiver has 15 s to answer, so an event that hangs holds a connection for that long, and can't be told beforehand from a good one.
+With any limit on connections, a run of that many delays the next event. Without a limit, a stuck receiver would take every socket of the node, and stop payments.
+So more than 128 first tries that hang on one shard within 15 s still delay the next.
 
-**Test.** `WebhookDeliveryTest.eventsThatHangHoldUpNoNewOne`, which is expected to fail.
+**Cost.** A receiver that hangs on everything gets up to 129 connections from each shard, where it got one.
+
+**Test.** In `WebhookDeliveryTest`: `eventsThatFailHoldUpNoNewOne` and `retriesThatHangTakeNoRoomFromNewEvents`. `moreEventsThatHangThanThereAreConnectionsHoldUpNoNewOne` is expected to fail.

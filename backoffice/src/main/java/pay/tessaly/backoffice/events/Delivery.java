@@ -55,7 +55,11 @@ public final class Delivery {
     }
 
     /** @param pauses how many it has had on its own timer */
-    private record Attempt(long position, Event.View event, Lane lane, int pauses) {}
+    private record Attempt(long position, Event.View event, Lane lane, int pauses) {
+        boolean isRetry() {
+            return lane != Lane.NEW;
+        }
+    }
 
     private final Webhook webhook;
     private final @Nullable WebhookSecret secret;
@@ -124,9 +128,9 @@ public final class Delivery {
         }
         boolean more = unsentNew.isEmpty() && takeNew();
         more |= unsentBacklog.isEmpty() && takeRetries();
-        for (int turn = 0; turn < turns.size() && window.hasRoom(); ) {
+        for (int turn = 0; turn < turns.size(); ) {
             Queue<Attempt> unsent = turns.get(turn);
-            if (unsent.isEmpty() || (unsent.element().lane != Lane.NEW && !window.takesRetries())) {
+            if (unsent.isEmpty() || !window.hasRoom(unsent.element().isRetry())) {
                 turn++;
             } else {
                 turns.add(turns.remove(turn));
@@ -207,9 +211,9 @@ public final class Delivery {
         URI url = webhook.url();
         String target = (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
                 + (url.getRawQuery() == null ? "" : '?' + url.getRawQuery());
-        long number = window.enter();
+        long number = window.enter(attempt.isRetry());
         receiver.send(new Request("POST", target, headers, body), TIMEOUT_MS, response -> {
-            window.leave(number, response, attempt.lane != Lane.NEW);
+            window.leave(number, response, attempt.isRetry());
             onAnswer(attempt, response.status());
         });
     }
@@ -221,7 +225,7 @@ public final class Delivery {
             problem = (status == 0 ? "no answer" : "status " + status) + " for " + attempt.event.id();
         } else {
             open.remove(attempt.position);
-            if (attempt.lane != Lane.NEW) {
+            if (attempt.isRetry()) {
                 restsInARow = attempt.lane == Lane.BACKLOG ? 0 : restsInARow;
                 problem = backlog.isEmpty() && timed == 0 ? "" : problem;
             }

@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.events;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.Response;
@@ -22,14 +24,19 @@ final class DeliveryWindow {
     /** This many failures in a row suggest that the receiver is down. */
     private static final int FAILURES_WHEN_DOWN = 8;
 
-    /** While it seems down, between retries whose status may yet be about the event. */
-    private static final long RETRY_GAP_MS = 100;
+    /** Between first tries beside those that hang, and between retries whose status may yet be about the event. */
+    private static final long GAP_MS = 100;
 
     private final Loop loop;
     private final IntSupplier shards;
+
+    /** The numbers of the requests in flight. Retries have room of their own, so those that hang take none from new events. */
+    private final NavigableSet<Long> firstTries = new TreeSet<>();
+
+    private final NavigableSet<Long> retries = new TreeSet<>();
     private long sent;
+    private long lastSentMs;
     private long newestAnswered;
-    private int inFlight;
     private int failuresInARow;
     private int pauses;
     private long pausedUntilMs = Long.MIN_VALUE;
@@ -40,30 +47,43 @@ final class DeliveryWindow {
         this.loop = loop;
     }
 
-    /** While the receiver is down, one request at a time finds out whether it is back. */
     boolean hasRoom() {
-        if (loop.nowMs() < pausedUntilMs) {
-            return false;
-        }
-        int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
-        return failuresInARow >= FAILURES_WHEN_DOWN
-                ? inFlight == 0
-                : sent - newestAnswered < ahead && inFlight < IN_FLIGHT_PER_AHEAD * ahead;
+        return hasRoom(false) || hasRoom(true);
     }
 
-    boolean takesRetries() {
+    /** While the receiver seems down, it gets one retry at a time. First tries go on slowly beside requests that hang. */
+    boolean hasRoom(boolean isRetry) {
+        NavigableSet<Long> inFlight = inFlight(isRetry);
+        int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
+        if (loop.nowMs() < pausedUntilMs
+                || (isRetry && !takesRetries())
+                || inFlight.size() >= IN_FLIGHT_PER_AHEAD * ahead) {
+            return false;
+        }
+        boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
+                ? inFlight.isEmpty()
+                : inFlight.tailSet(newestAnswered).size() < ahead;
+        return keepsUp || (!isRetry && loop.nowMs() >= lastSentMs + GAP_MS);
+    }
+
+    private boolean takesRetries() {
         return loop.nowMs() >= retriesPausedUntilMs;
     }
 
+    private NavigableSet<Long> inFlight(boolean isRetry) {
+        return isRetry ? retries : firstTries;
+    }
+
     /** Returns the request's number. */
-    long enter() {
-        inFlight++;
-        return ++sent;
+    long enter(boolean isRetry) {
+        lastSentMs = loop.nowMs();
+        inFlight(isRetry).add(++sent);
+        return sent;
     }
 
     void leave(long number, Response response, boolean wasRetry) {
         int status = response.status();
-        inFlight--;
+        inFlight(wasRetry).remove(number);
         boolean overtaken = status == 0 && newestAnswered > number;
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
@@ -87,7 +107,7 @@ final class DeliveryWindow {
             long pauseMs = Pauses.afterMs(pauses++);
             retriesPausedUntilMs = loop.nowMs() + loop.random().nextLong(pauseMs / 2, pauseMs);
         } else if (takesRetries() && wasRetry) {
-            retriesPausedUntilMs = loop.nowMs() + RETRY_GAP_MS;
+            retriesPausedUntilMs = loop.nowMs() + GAP_MS;
         }
         if (takesNothing) {
             pausedUntilMs = Math.max(pausedUntilMs, retriesPausedUntilMs);

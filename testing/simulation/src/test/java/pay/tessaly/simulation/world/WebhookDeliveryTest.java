@@ -146,7 +146,7 @@ class WebhookDeliveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 302, 404, 500, 503})
+    @ValueSource(ints = {HANG, 0, 302, 404, 500, 503})
     void eventsThatFailHoldUpNoNewOne(int answer) {
         refusal = answer;
         sellRefused(200);
@@ -157,9 +157,25 @@ class WebhookDeliveryTest {
     }
 
     @Test
+    void retriesThatHangTakeNoRoomFromNewEvents() {
+        refusal = HANG;
+        for (int sale = 0; sale < 600; sale++) {
+            refused.add("bad" + sale);
+            sell("bad" + sale);
+            sell("good" + sale);
+            time.passMs(500);
+            assertThat(taken).map(event -> event.at("/data/id").asString()).contains("good" + sale);
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "hanging-events-hold-up-the-rest", withExceptions = AssertionError.class)
-    void eventsThatHangHoldUpNoNewOne() {
-        eventsThatFailHoldUpNoNewOne(HANG);
+    void moreEventsThatHangThanThereAreConnectionsHoldUpNoNewOne() {
+        refusal = HANG;
+        sellRefused(1000);
+        sell("good");
+        time.passMs(2000);
+        assertThat(taken).hasSize(1);
     }
 
     @Test
