@@ -41,6 +41,9 @@ final class CheckoutExpiry {
     /** Those whose void or last read the gateway keeps waiting hold nothing up, short of half the shard's open checkouts. */
     private static final int MAX_ENDING = 50_000;
 
+    /** Challenges are woken beyond that, so that they have room which no number of holds can take. */
+    private static final int MAX_ENDING_FOR_CHALLENGES = 80_000;
+
     private static final int MAX_VOIDS_A_TICK = 200;
 
     private final Loop loop;
@@ -183,20 +186,41 @@ final class CheckoutExpiry {
     }
 
     private void step() {
-        boolean mayWake = orchestrator.parkedHolds().nextDueMs() <= loop.wallMs()
-                && shoppers.unreadCount() < MAX_UNREAD
-                && expired.size() < MAX_UNVOIDED
-                && voiding.size() + shoppers.unansweredCount() < MAX_ENDING;
-        stepping = (mayWake || !unparked.isEmpty()) && pace.takeStep();
+        boolean challenges = mayWakeChallenges();
+        boolean holds = mayWakeHolds();
+        stepping = (challenges || holds || !unparked.isEmpty()) && pace.takeStep();
         if (!stepping) {
             return;
         }
-        if (mayWake) {
-            leader.propose(new CheckoutCommand.WakeDue(DEADLINES_A_STEP));
+        if (challenges) {
+            leader.propose(new CheckoutCommand.WakeDue(true, DEADLINES_A_STEP));
+        }
+        if (holds) {
+            leader.propose(new CheckoutCommand.WakeDue(false, DEADLINES_A_STEP));
         } else {
             parkSome();
         }
         leader.later(STEP_EVERY_MS, this::step);
+    }
+
+    /** Their index is empty below V0_4. */
+    private boolean mayWakeChallenges() {
+        return orchestrator.parkedHolds().nextDueMs(true) <= loop.wallMs()
+                && shoppers.unreadCount() < MAX_UNREAD
+                && expired.size() + endingCount() < MAX_ENDING_FOR_CHALLENGES;
+    }
+
+    /** Their index also has the challenges that were parked below V0_4, so it can't ignore the reads altogether. */
+    private boolean mayWakeHolds() {
+        int mostUnread = orchestrator.level().atLeast(FeatureLevel.V0_4) ? MAX_UNVOIDED : MAX_UNREAD;
+        return orchestrator.parkedHolds().nextDueMs(false) <= loop.wallMs()
+                && shoppers.unreadCount() < mostUnread
+                && expired.size() < MAX_UNVOIDED
+                && endingCount() < MAX_ENDING;
+    }
+
+    private int endingCount() {
+        return voiding.size() + shoppers.unansweredCount();
     }
 
     private void parkSome() {

@@ -413,6 +413,11 @@ public final class Checkout implements Saga {
     }
 
     @Override
+    public boolean isUrgent() {
+        return awaitsShopper();
+    }
+
+    @Override
     public boolean mayBePacked() {
         return unposted == 0 && (phase != Phase.CAPTURING || changedAtMs - createdAtMs > QUICK_GATEWAY_MS);
     }

@@ -24,6 +24,7 @@ public sealed interface CheckoutCommand extends Command {
     int WATCH_HOLD = 16;
     int WAKE_DUE = 20;
     int PARK = 21;
+    int WAKE_URGENT = 22;
     int CAPTURE_LEG = 30;
     int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
@@ -277,16 +278,20 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** Brings parked holds whose time is up into memory, looking at this many deadlines at most. */
-    record WakeDue(int limit) implements CheckoutCommand {
+    /**
+     * Brings parked checkouts whose time is up into memory, looking at this many deadlines at most.
+     *
+     * @param urgent those that wait for their shoppers, and not the holds
+     */
+    record WakeDue(boolean urgent, int limit) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_3;
+            return urgent ? FeatureLevel.V0_4 : FeatureLevel.V0_3;
         }
 
         @Override
         public void write(Encoder out) {
-            out.number(WAKE_DUE).number(limit);
+            out.number(urgent ? WAKE_URGENT : WAKE_DUE).number(limit);
         }
     }
 
@@ -343,7 +348,7 @@ public sealed interface CheckoutCommand extends Command {
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case REFUND_ALL -> new RefundAll(in.text(), in.text(), in.text(), RefundNote.read(in));
             case POSTED -> new Posted(in.count(), in.number());
-            case WAKE_DUE -> new WakeDue(in.count());
+            case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());
             case PARK -> new Park(in.list(Decoder::text));
             case CAPTURED -> Captured.read(in);
             default -> throw MalformedException.unknown("checkout command", tag);

@@ -92,8 +92,8 @@ public final class Orchestrator implements SagaStateMachine {
             case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
-            case CheckoutCommand.WakeDue(int limit) -> {
-                checkouts.wakeDue(nowMs, limit, ownership::owns, effects);
+            case CheckoutCommand.WakeDue(boolean urgent, int limit) -> {
+                checkouts.wakeDue(urgent, nowMs, limit, ownership::owns, effects);
                 yield Verdict.OK;
             }
             case CheckoutCommand.Park(List<String> ids) -> {
@@ -418,6 +418,9 @@ public final class Orchestrator implements SagaStateMachine {
         if (next.atLeast(FeatureLevel.V0_3) && !level.atLeast(FeatureLevel.V0_3)) {
             checkouts.startParking();
             endFirstLevelAt(refunding.archive().end());
+        }
+        if (next.atLeast(FeatureLevel.V0_4)) {
+            checkouts.parked().keepUrgentApart();
         }
         level = next;
     }

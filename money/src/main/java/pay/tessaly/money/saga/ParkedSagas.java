@@ -15,28 +15,43 @@ import pay.tessaly.base.Encoder;
  * the deadline index, and only the command that wakes the saga takes that entry out. So each open saga is either in
  * memory or in the index, and none can miss its deadline. A saga that wakes early leaves its entry behind, to be
  * dropped when it falls due; if it is parked again, it gets another.
+ *
+ * <p>An index is woken in order, so {@link Saga#isUrgent urgent} sagas have one of their own, where no backlog of the
+ * others is ahead of them.
  */
 public final class ParkedSagas implements Encodable {
     private final Archive archive;
     private final DeadlineIndex deadlines;
+    private final DeadlineIndex urgentDeadlines;
+    private boolean keepsUrgentApart;
     private long count;
 
     ParkedSagas(Archive archive) {
         this.archive = archive;
         deadlines = new DeadlineIndex(archive);
+        urgentDeadlines = new DeadlineIndex(archive);
+    }
+
+    /** From now on the binary form has both indexes. An urgent saga that is in the common one moves when it is next parked. */
+    public void keepUrgentApart() {
+        keepsUrgentApart = true;
+    }
+
+    private DeadlineIndex index(boolean urgent) {
+        return urgent ? urgentDeadlines : deadlines;
     }
 
     public long count() {
         return count;
     }
 
-    /** No parked saga is due before this. */
-    public long nextDueMs() {
-        return deadlines.nextDueMs();
+    /** No saga of that index is due before this. */
+    public long nextDueMs(boolean urgent) {
+        return index(urgent).nextDueMs();
     }
 
     void park(Saga saga) {
-        deadlines.add(saga.dueMs(), archive.append(Stored.PARKED, saga.key(), saga));
+        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), archive.append(Stored.PARKED, saga.key(), saga));
         count++;
     }
 
@@ -56,8 +71,8 @@ public final class ParkedSagas implements Encodable {
     }
 
     /** Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides. */
-    void takeDue(long nowMs, int limit, Consumer<Archive.Item> action) {
-        deadlines.takeDue(nowMs, limit, position -> {
+    void takeDue(boolean urgent, long nowMs, int limit, Consumer<Archive.Item> action) {
+        index(urgent).takeDue(nowMs, limit, position -> {
             Archive.Item latest =
                     requireNonNull(archive.find(archive.read(position).key()));
             if (latest.position() == position) {
@@ -69,10 +84,16 @@ public final class ParkedSagas implements Encodable {
     @Override
     public void write(Encoder out) {
         deadlines.write(out.number(count));
+        if (keepsUrgentApart) {
+            urgentDeadlines.write(out);
+        }
     }
 
     void load(Decoder in) {
         count = in.number();
         deadlines.load(in);
+        if (keepsUrgentApart) {
+            urgentDeadlines.load(in);
+        }
     }
 }

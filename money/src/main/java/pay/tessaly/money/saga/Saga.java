@@ -27,6 +27,11 @@ public interface Saga extends Encodable, Reply {
         return false;
     }
 
+    /** For an idle one: whether it must be woken on time, however many others are due. */
+    default boolean isUrgent() {
+        return false;
+    }
+
     /** When it times out, by the wall clock. */
     default long dueMs() {
         return Long.MAX_VALUE;

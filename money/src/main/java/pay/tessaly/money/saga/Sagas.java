@@ -136,14 +136,13 @@ public final class Sagas<S extends Saga> implements Encodable {
                 .toList();
     }
 
-    /** Brings parked sagas whose time is up into memory. It looks at {@code limit} deadlines at most. */
-    public void wakeDue(long nowMs, int limit, Effects effects) {
-        wakeDue(nowMs, limit, _ -> true, effects);
-    }
-
-    /** @param isOwn leaves out those that a split has taken away, whose deadlines are still here */
-    public void wakeDue(long nowMs, int limit, Predicate<String> isOwn, Effects effects) {
-        parked.takeDue(nowMs, limit, item -> {
+    /**
+     * Brings the parked sagas of one index whose time is up into memory. It looks at {@code limit} deadlines at most.
+     *
+     * @param isOwn leaves out those that a split has taken away, whose deadlines are still here
+     */
+    public void wakeDue(boolean urgent, long nowMs, int limit, Predicate<String> isOwn, Effects effects) {
+        parked.takeDue(urgent, nowMs, limit, item -> {
             if (!isInMemory(item.key()) && isOwn.test(item.key())) {
                 S saga = reader.apply(item.key(), item.value());
                 active.put(item.key(), saga);

@@ -22,6 +22,11 @@ class ParkedSagasTest {
         }
 
         @Override
+        public boolean isUrgent() {
+            return dueMs % 3 == 1;
+        }
+
+        @Override
         public void write(Encoder out) {
             out.number(dueMs).flag(isIdle).flag(isFinal);
         }
@@ -32,11 +37,15 @@ class ParkedSagasTest {
     }
 
     private final Desk archive = new Desk();
+    private boolean keepsUrgentApart;
     private Sagas<Job> sagas = empty();
 
     private Sagas<Job> empty() {
         Sagas<Job> made = new Sagas<>(archive, Stored.CHECKOUT, Job::read);
         made.startParking();
+        if (keepsUrgentApart) {
+            made.parked().keepUrgentApart();
+        }
         return made;
     }
 
@@ -55,11 +64,11 @@ class ParkedSagasTest {
         assertThat(sagas.openCount()).isZero();
         assertThat(sagas.toBytes()).hasSizeLessThan(1000);
         assertThat(sagas.isOpen("j7")).isTrue();
-        sagas.wakeDue(Long.MAX_VALUE - 1, 10, Effects.NONE);
+        sagas.wakeDue(false, Long.MAX_VALUE - 1, 10, _ -> true, Effects.NONE);
         assertThat(sagas.open()).hasSize(10).allMatch(job -> job.dueMs < 10);
     }
 
-    /** Sagas wake, are parked again with any deadline, and end, at random. */
+    /** Sagas wake, are parked again with any deadline, and end, at random. The second index comes half way. */
     @Test
     void everySagaIsInMemoryByItsDeadlineAndNotBefore() {
         Random random = new Random(1);
@@ -79,9 +88,15 @@ class ParkedSagasTest {
                     model.put(key, next);
                 }
             }
+            if (nowMs == 50_000) {
+                keepsUrgentApart = true;
+                sagas.parked().keepUrgentApart();
+            }
             restart();
-            while (sagas.parked().nextDueMs() <= nowMs) {
-                sagas.wakeDue(nowMs, 7, Effects.NONE);
+            for (boolean urgent : new boolean[] {true, false}) {
+                while (sagas.parked().nextDueMs(urgent) <= nowMs) {
+                    sagas.wakeDue(urgent, nowMs, 7, _ -> true, Effects.NONE);
+                }
             }
             long parked = 0;
             for (Job job : model.values()) {

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Reply;
 
 /** Payments that can't move take nothing from those that can. */
@@ -129,7 +128,6 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "expired-holds-delay-challenges", withExceptions = AssertionError.class)
     void overTenThousandHoldsThatWaitForTheirVoidsStopNoDeadline() {
         expireHoldsAtASmallGateway(12_000);
     }
