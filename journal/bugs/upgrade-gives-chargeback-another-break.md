@@ -9,7 +9,7 @@
 **Fix.** An upgrade straight to 0.4 compares them. One to 0.3 must replay as it did, so once a checkout shard is at 0.4 its leader reads the part of the history that 0.2 wrote (`ConversionCheck`), and proposes a `Correction` for each leg that needs one.
 A correction holds differences, so it is right whatever the leg has had since. The leg then gets the entries that it lacks. If another leg has changed its break, it gets a new one, which an operator must resolve again.
 
-If two legs under 0.3 both changed the same break by different amounts, clearing itself went wrong. That isn't mended, and `reconcile` shows it as totals that differ.
+If two legs under 0.3 both changed the same break by different amounts, clearing itself went wrong. That is [shared-break-leaves-clearing-wrong](shared-break-leaves-clearing-wrong.md).
 
 **Cost.** A shard that has chargebacks of 0.2 reads that part of its history twice, in the background. `reconcile` waits for it. Two new commands, from the level of 0.4.
 

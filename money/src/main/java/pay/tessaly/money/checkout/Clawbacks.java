@@ -57,9 +57,12 @@ public final class Clawbacks {
 
         /**
          * Finds the breaks that hold an excess which is posted already. If those of these numbers that are the leg's don't add
-         * up to it, a new one takes their place.
+         * up to it, or partly cancel out, a new one takes their place.
          */
         List<Integer> reclaim(List<Integer> breakNumbers, Excess excess, long nowMs);
+
+        /** Posts what the leg's change of a shared break should have. */
+        void makeGood(Correction.Slip slip, String checkout, String seller, long nowMs);
     }
 
     private final Orchestrator shard;
@@ -215,11 +218,12 @@ public final class Clawbacks {
             balance.bySeller += correction.bySeller();
             balance.excess += correction.chargedBack() - correction.bySeller();
             balance.addToRefunded(correction.refunded(), correction.refundedFee(), correction.refundedTax());
+            correction
+                    .slips()
+                    .forEach(slip ->
+                            suspense().makeGood(slip, correction.checkout(), correction.seller(), context.nowMs()));
             Review review = new Review(checkout, checkout.order().legOf(correction.seller()), balance, context);
-            review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber))
-                    .filter(number -> number != 0)
-                    .distinct()
-                    .toList());
+            review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber)));
             review.run(false);
         }
         return Verdict.OK;
@@ -369,14 +373,20 @@ public final class Clawbacks {
                     .toList();
         }
 
-        void reclaim(List<Integer> breakNumbers) {
-            List<Integer> own = suspense().reclaim(breakNumbers, excessOf(balance.excess), context.nowMs());
+        void reclaim(Stream<Integer> breakNumbers) {
+            List<Integer> numbers =
+                    breakNumbers.filter(number -> number != 0).distinct().toList();
+            List<Integer> own = suspense().reclaim(numbers, excessOf(balance.excess), context.nowMs());
             balance.breakNumber = own.isEmpty() ? 0 : own.getFirst();
             balance.furtherBreaks = own.stream().skip(1).toList();
         }
 
         private void suspend(long excess) {
             if (excess != balance.excess) {
+                if (balance.breakNumber != 0 && context.level().atLeast(FeatureLevel.V0_4)) {
+                    // Until its correction, a leg may share its break with another.
+                    reclaim(Stream.concat(Stream.of(balance.breakNumber), balance.furtherBreaks.stream()));
+                }
                 balance.furtherBreaks.forEach(number -> suspense().restate(number, excessOf(0), context.nowMs()));
                 balance.furtherBreaks = List.of();
                 int number = suspense().restate(balance.breakNumber, excessOf(excess), context.nowMs());

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.money.journal.Split;
@@ -16,6 +18,7 @@ import pay.tessaly.money.journal.Split;
 public final class ConvertedLeg {
     private final String checkout;
     private final String seller;
+    private final String currency;
     private final List<Integer> breaks = new ArrayList<>();
 
     /** Release 0.2 kept one total for refunds and chargebacks. These are its last two values. */
@@ -36,9 +39,19 @@ public final class ConvertedLeg {
     private long boundedFee;
     private long boundedTax;
 
-    public ConvertedLeg(String checkout, String seller) {
+    /** Its excess as it stands, and the break that it takes for its own. */
+    private long excess;
+
+    private int breakNumber;
+    private final List<Correction.Slip> slips = new ArrayList<>();
+
+    /** @param before by currency, what the break had added to the clearing account until then */
+    public record ChangedBreak(int number, Map<String, Long> before) {}
+
+    public ConvertedLeg(String checkout, String seller, String currency) {
         this.checkout = checkout;
         this.seller = seller;
+        this.currency = currency;
     }
 
     /** The key of the records that {@link #addTotals} takes. */
@@ -46,8 +59,12 @@ public final class ConvertedLeg {
         return Refundable.key(checkout, seller);
     }
 
-    /** The upgrade saved the leg once for each chargeback. */
-    public void addTotals(Decoder record) {
+    /**
+     * The upgrade saved the leg once for each chargeback.
+     *
+     * @param changed the break whose record comes just before this one, if any does
+     */
+    public void addTotals(Decoder record, @Nullable ChangedBreak changed) {
         LegBalance balance = LegBalance.read(record);
         if (balance.capture.isEmpty()) {
             earlier = total;
@@ -58,8 +75,21 @@ public final class ConvertedLeg {
             converted = balance;
         } else if (!balance.corrected) {
             follow(balance.refunded);
+            if (changed != null && changed.number == breakNumber && balance.excess != excess) {
+                addSlips(changed, balance.operation);
+            }
         }
         latest = balance.refunded;
+        excess = balance.excess;
+        breakNumber = balance.corrected ? 0 : balance.breakNumber;
+    }
+
+    /** Release 0.3 took back what the break had, which another leg may have set, and not the leg's own excess. */
+    private void addSlips(ChangedBreak changed, String operation) {
+        Map<String, Long> lacking = new TreeMap<>(changed.before);
+        lacking.merge(currency, excess, Long::sum);
+        lacking.values().removeIf(amount -> amount == 0);
+        lacking.forEach((of, amount) -> slips.add(new Correction.Slip(changed.number, operation, of, amount)));
     }
 
     /** A record has only the total. The share that came back is one that explains it, if possible without the bounds. */
@@ -81,16 +111,16 @@ public final class ConvertedLeg {
                 });
     }
 
-    /** @param breakNumber that of the break which took its excess, or 0 */
-    public void addChargeback(long amount, long excess, int breakNumber) {
+    /** @param ownBreak the number of the break which took what was beyond the sale, or 0 */
+    public void addChargeback(long amount, long beyond, int ownBreak) {
         chargedBack += amount;
         unconverted++;
-        if (amount > excess) {
+        if (amount > beyond) {
             ofChargebacks = ofChargebacks.plus(total.minus(earlier));
             shares.remove(total.minus(earlier));
         }
-        if (breakNumber != 0) {
-            breaks.add(breakNumber);
+        if (ownBreak != 0) {
+            breaks.add(ownBreak);
         }
     }
 
@@ -98,9 +128,14 @@ public final class ConvertedLeg {
         return converted != null && unconverted == 0;
     }
 
-    /** Whether later records can't change its correction. Only a total that the upgrade left wrong can meet the bounds. */
+    /**
+     * Whether later records can't change its correction. Only a total that the upgrade left wrong can meet the bounds, and only
+     * a break from the upgrade can be shared.
+     */
     public boolean isSettled() {
-        return isComplete() && total.minus(ofChargebacks).equals(requireNonNull(converted).refunded);
+        return isComplete()
+                && breakNumber == 0
+                && total.minus(ofChargebacks).equals(requireNonNull(converted).refunded);
     }
 
     /** Null if there is nothing to correct. A leg with a break always gets one, since another leg may have changed that. */
@@ -121,6 +156,7 @@ public final class ConvertedLeg {
                 refunds.amount() - made.refunded.amount(),
                 refunds.fee() - made.refunded.fee() - boundedFee,
                 refunds.tax() - made.refunded.tax() - boundedTax,
-                breaks);
+                breaks,
+                slips);
     }
 }

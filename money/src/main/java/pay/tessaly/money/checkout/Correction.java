@@ -10,6 +10,7 @@ import pay.tessaly.base.Encoder;
  * whatever the leg has had since.
  *
  * @param breaks the numbers of those that its chargebacks opened
+ * @param slips what it took back of a break that it shared with another leg
  */
 public record Correction(
         String checkout,
@@ -19,12 +20,22 @@ public record Correction(
         long refunded,
         long refundedFee,
         long refundedTax,
-        List<Integer> breaks)
+        List<Integer> breaks,
+        List<Slip> slips)
         implements Encodable {
+    /** @param lacking what the operation's entries should have added to the clearing account, and didn't */
+    public record Slip(int breakNumber, String operation, String currency, long lacking) {}
+
     @Override
     public void write(Encoder out) {
         out.text(checkout).text(seller).number(chargedBack).number(bySeller);
         out.number(refunded).number(refundedFee).number(refundedTax).list(breaks, (each, to) -> to.number(each));
+        out.list(
+                slips,
+                (each, to) -> to.number(each.breakNumber)
+                        .text(each.operation)
+                        .text(each.currency)
+                        .number(each.lacking));
     }
 
     public static Correction read(Decoder in) {
@@ -36,6 +47,7 @@ public record Correction(
                 in.number(),
                 in.number(),
                 in.number(),
-                in.list(Decoder::count));
+                in.list(Decoder::count),
+                in.list(from -> new Slip(from.count(), from.text(), from.text(), from.number())));
     }
 }

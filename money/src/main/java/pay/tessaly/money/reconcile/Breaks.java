@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
@@ -14,6 +15,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.money.checkout.Clawbacks;
+import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -129,7 +131,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                         && each.difference().checkout().equals(excess.cause().checkout())
                         && each.difference().seller().equals(excess.cause().seller()))
                 .toList();
-        if (own.stream().mapToLong(each -> -each.difference().either().net()).sum() == excess.amount()) {
+        long[] amounts = own.stream()
+                .mapToLong(each -> -each.difference().either().net())
+                .toArray();
+        if (LongStream.of(amounts).sum() == excess.amount()
+                && LongStream.of(amounts).allMatch(amount -> Long.signum(amount) == Long.signum(excess.amount()))) {
             return own.stream().map(Break::number).toList();
         }
         for (Break each : own) {
@@ -139,6 +145,20 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         return excess.amount() == 0
                 ? List.of()
                 : List.of(open(differenceOf(excess), nowMs).number());
+    }
+
+    @Override
+    public void makeGood(Correction.Slip slip, String checkout, String seller, long nowMs) {
+        books.post(
+                new Entry(
+                        slip.lacking() > 0 ? EntryKind.BREAK_SURPLUS : EntryKind.BREAK_SHORTFALL,
+                        seller,
+                        slip.currency(),
+                        Split.whole(Math.abs(slip.lacking())),
+                        checkout,
+                        requireNonNull(find(slip.breakNumber())).label(),
+                        slip.operation()),
+                nowMs);
     }
 
     private static Difference differenceOf(Clawbacks.Excess excess) {
@@ -174,7 +194,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         Movement read = row.either();
         Movement told = asked.currency().isEmpty()
                 ? read.as(asked.type())
-                : new Movement(read.id(), asked.type(), asked.currency(), asked.amount(), "", read.detail());
+                : new Movement(read.id(), asked.type(), asked.currency(), asked.amount(), read.parent(), read.detail());
         Difference known = new Difference(row.cause(), told, null, row.reference(), row.checkout(), row.seller());
         Break resolved = save(found.resolved(known, asked.how(), asked.note(), asked.keyName(), nowMs));
         moveToSuspense(resolved, 1, cleared, nowMs);
@@ -309,6 +329,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
             }
         }
         return found;
+    }
+
+    /** Takes those that are open here out of a set of numbers. */
+    public void removeOpenFrom(BitSet numbers) {
+        numbers.andNot(open);
     }
 
     public int openCount() {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.money.checkout.ConvertedLeg;
 import pay.tessaly.money.checkout.Correction;
@@ -22,6 +23,10 @@ public final class ConversionCheck {
     private final Map<String, ConvertedLeg> legs = new LinkedHashMap<>();
     private final Map<String, Break> breakByChargeback = new HashMap<>();
 
+    /** By number, what each leg's break has added to the clearing account, as far as the history is read. */
+    private final Map<Integer, Map<String, Long>> breakAmounts = new HashMap<>();
+
+    private ConvertedLeg.@Nullable ChangedBreak justChanged;
     private boolean knowsLegs;
     private int settledLegs;
     private long position;
@@ -40,6 +45,7 @@ public final class ConversionCheck {
             }
             if (knowsLegs) {
                 follow(item);
+                justChanged = item.kind() == Stored.BREAK ? followBreak(Break.read(item.value())) : null;
             } else {
                 find(item);
             }
@@ -65,7 +71,7 @@ public final class ConversionCheck {
         if (item.kind() == Stored.LATE_FACT) {
             Booked fact = LateFact.read(item.value()).booked();
             if (shard.ownership().owns(fact.checkout())) {
-                ConvertedLeg leg = new ConvertedLeg(fact.checkout(), fact.seller());
+                ConvertedLeg leg = legOf(fact);
                 legs.putIfAbsent(leg.key(), leg);
             }
         } else if (item.kind() == Stored.BREAK) {
@@ -76,16 +82,27 @@ public final class ConversionCheck {
         }
     }
 
+    private static ConvertedLeg legOf(Booked fact) {
+        return new ConvertedLeg(fact.checkout(), fact.seller(), fact.movement().currency());
+    }
+
+    private ConvertedLeg.@Nullable ChangedBreak followBreak(Break now) {
+        Map<String, Long> before = now.difference().isOfLeg()
+                ? breakAmounts.put(now.number(), now.difference().amounts())
+                : null;
+        return before == null ? null : new ConvertedLeg.ChangedBreak(now.number(), before);
+    }
+
     private void follow(Archive.Item item) {
         if (item.kind() == Stored.REFUNDABLE) {
             ConvertedLeg leg = legs.get(item.key());
             if (leg != null && !leg.isSettled()) {
-                leg.addTotals(item.value());
+                leg.addTotals(item.value(), justChanged);
                 settledLegs += leg.isSettled() ? 1 : 0;
             }
         } else if (item.kind() == Stored.LATE_FACT && item.position() < shard.firstLevelEnd()) {
             Booked fact = LateFact.read(item.value()).booked();
-            ConvertedLeg leg = legs.get(new ConvertedLeg(fact.checkout(), fact.seller()).key());
+            ConvertedLeg leg = legs.get(legOf(fact).key());
             Break own = breakByChargeback.get(fact.movement().id());
             if (leg != null) {
                 leg.addChargeback(

@@ -50,10 +50,12 @@ public record Difference(
 
     /** A leg's excess may be named after a failure too, but has no row. */
     public boolean isOfFailuresRow() {
-        return atGateway != null
-                && atGateway.type().isFailure()
-                && cause != Cause.OVER_REFUNDED
-                && cause != Cause.UNDER_REFUNDED;
+        return atGateway != null && atGateway.type().isFailure() && !isOfLeg();
+    }
+
+    /** Whether it is a leg's excess. */
+    boolean isOfLeg() {
+        return cause == Cause.OVER_REFUNDED || cause == Cause.UNDER_REFUNDED;
     }
 
     public Movement either() {

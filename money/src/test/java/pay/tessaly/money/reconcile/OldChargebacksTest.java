@@ -6,13 +6,13 @@ import static pay.tessaly.money.saga.Outcome.Result.SUCCEEDED;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Refund;
@@ -76,7 +76,6 @@ class OldChargebacksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "shared-break-leaves-clearing-wrong", withExceptions = AssertionError.class)
     void winsOfBothLegsUnderRelease03AreMended() {
         IntStream.range(0, 600).forEach(seed -> {
             History old = new History(seed, FeatureLevel.V0_2);
@@ -88,11 +87,26 @@ class OldChargebacksTest {
         });
     }
 
+    /** Wins, failed refunds and write-offs come under 0.3, before the leader has read the history, and before its corrections. */
+    @Test
+    void aSharedBreakIsMendedWheneverItsLegsChange() {
+        IntStream.range(0, 2000).forEach(seed -> {
+            History old = new History(seed, FeatureLevel.V0_2, Split.whole(1100));
+            old.shop.upgrade(FeatureLevel.V0_3);
+            old.goOn();
+            old.shop.upgrade(FeatureLevel.LATEST);
+            old.goOn();
+            old.shop.mend(old::goOn);
+
+            old.winAndRefundAll(seed);
+        });
+    }
+
     private static final class History {
         final Random random;
         final ReconciledShop shop;
         final List<ReconcileCommand.TakeBack> wins = new ArrayList<>();
-        final Map<String, Long> paidOfA = new TreeMap<>();
+        final NavigableMap<String, Long> paidOfA = new TreeMap<>();
         final Split sold;
         long atGateway;
 
@@ -140,6 +154,18 @@ class OldChargebacksTest {
                     new Movement(id, Movement.Type.CHARGEBACK, "USD", amount, capture), ref));
             wins.add(new ReconcileCommand.TakeBack(
                     new Movement("won-" + id, Movement.Type.CHARGEBACK_REVERSAL, "USD", amount, capture), ref));
+        }
+
+        void goOn() {
+            wins.stream().filter(_ -> random.nextInt(3) == 0).forEach(shop::reconcile);
+            if (random.nextBoolean()) {
+                shop.reconciliation().breaks().list(0, true, 1).forEach(this::writeOff);
+            }
+            if (random.nextBoolean() && !paidOfA.isEmpty()) {
+                Map.Entry<String, Long> paid = paidOfA.pollFirstEntry();
+                shop.failLate(Kind.REFUND, paid.getKey(), paid.getValue());
+                atGateway += paid.getValue();
+            }
         }
 
         void upgradeAndMend() {

@@ -148,12 +148,18 @@ final class ReconciledShop {
 
     /** As the leader does after the upgrade to V0_4. Each correction comes twice, as it may from two leaders. */
     void mend() {
+        mend(() -> {});
+    }
+
+    /** @param meanwhile comes before each correction */
+    void mend(Runnable meanwhile) {
         ConversionCheck check = new ConversionCheck(archive, shard);
         boolean done = false;
         while (!done) {
             done = check.read(3);
         }
         for (Correction correction : check.corrections()) {
+            meanwhile.run();
             reconcile(new ReconcileCommand.Correct(correction));
             reconcile(new ReconcileCommand.Correct(correction));
         }
