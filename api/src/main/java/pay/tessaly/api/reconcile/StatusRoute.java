@@ -156,11 +156,12 @@ public final class StatusRoute {
                             .orElseThrow());
             Position position = positions.get(index);
             if (position != null) {
-                Sums failures = new Sums();
+                Sums besideFeed = new Sums();
                 shards.stream()
-                        .flatMap(shard -> shard.failures().stream().skip(index).limit(1))
-                        .forEach(failures::add);
-                showPosition(position.plus(position.seq(), failures), json);
+                        .flatMap(shard ->
+                                shard.besideFeeds().stream().skip(index).limit(1))
+                        .forEach(besideFeed::add);
+                showPosition(position.plus(position.seq(), besideFeed), json);
             }
         });
     }

@@ -57,7 +57,7 @@ schemas:
     properties:
       position: {$ref: Count}
       problem: {type: string}
-      balances: {type: array, items: {$ref: GatewayBalance}, description: "What this gateway holds, by the rows of its own feed and its late failures."}
+      balances: {type: array, items: {$ref: GatewayBalance}, description: "What this gateway holds, by the rows of its own feed, its late failures and its resolved unknown rows."}
       balances_up_to: {$ref: Count}
   GatewayBalance:
     type: object

@@ -65,7 +65,7 @@ final class FailureTotals {
         return byGateway.get(Gateway.placeOf(owner, byGateway.size()));
     }
 
-    List<Sums> byGateway() {
-        return byGateway;
+    Sums of(int gateway) {
+        return byGateway.get(gateway);
     }
 }

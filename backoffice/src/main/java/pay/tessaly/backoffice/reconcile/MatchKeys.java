@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.OptionalInt;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
@@ -29,11 +30,22 @@ record MatchKeys(References references, int gateways, Books books) {
         return gateways > 1 && books.level().atLeast(FeatureLevel.V0_4);
     }
 
-    /** The row as it waits, with all that shows its gateway. */
+    /** The row as it waits, with all that shows its gateway. An unknown one has that as its parent, which its break keeps. */
     static Settlements.Row placed(Settlements.Row row, int gateway) {
-        return gateway > 0 && row.movement().type().isStandalone()
-                ? new Settlements.Row(row.seq(), row.movement(), GATEWAY + (gateway + 1))
-                : row;
+        Movement read = row.movement();
+        String name = GATEWAY + (gateway + 1);
+        if (read.type().isUnknown()) {
+            var named = new Movement(read.id(), read.type(), read.currency(), read.amount(), name, read.detail());
+            return new Settlements.Row(row.seq(), named, row.reference());
+        }
+        return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, name) : row;
+    }
+
+    /** The gateway whose name {@link #placed} has put there. */
+    static OptionalInt gatewayNamed(String text) {
+        return text.matches(GATEWAY + "[1-9][0-9]{0,3}")
+                ? OptionalInt.of(Integer.parseInt(text.substring(GATEWAY.length())) - 1)
+                : OptionalInt.empty();
     }
 
     /** @param row one that is {@link #placed} */
@@ -42,9 +54,7 @@ record MatchKeys(References references, int gateways, Books books) {
             return 0;
         }
         if (row.movement().type().isStandalone()) {
-            return row.reference().matches(GATEWAY + "[1-9][0-9]{0,3}")
-                    ? Integer.parseInt(row.reference().substring(GATEWAY.length())) - 1
-                    : 0;
+            return gatewayNamed(row.reference()).orElse(0);
         }
         OperationRef ref = references.parse(row.reference());
         return ref == null ? 0 : Gateway.placeOf(ref.owner(), gateways);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -28,6 +29,7 @@ import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -49,6 +51,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Matching matching;
     private final Mending mending;
     private final FailureTotals failures;
+    private final ResolvedRows resolvedRows;
     private final FeedWitness witness;
     private final Runnable stopWitnessing;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
@@ -78,6 +81,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         var references = new References(reactor.view().placement().clusterName());
         mending = new Mending(extension.archive(), state, references, this::propose);
         failures = new FailureTotals(state, extension.feeds().size());
+        resolvedRows = new ResolvedRows(state, extension.feeds().size());
         matching = new Matching(
                 extension.archive(), state, references, extension.feeds().size(), this::propose, startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
@@ -153,7 +157,7 @@ final class Reconciler implements StateMachineExtension.Duty {
             }
         }
         boolean moreToMend = mending.work();
-        boolean moreToCount = failures.work();
+        boolean moreToCount = count();
         if ((matching.work(nowMs) || moreToMend || moreToCount) && !workDue) {
             workDue = true;
             leader.later(1, () -> {
@@ -335,7 +339,7 @@ final class Reconciler implements StateMachineExtension.Duty {
             var feeds = Collections.nCopies(matching.cursors().size(), new ShardStatus.Feed(Long.MAX_VALUE, ""));
             return new ShardStatus(state.atGateway(), state.inLedger(), 0, 0, 0, 0, 0, feeds, List.of());
         }
-        boolean isBehind = failures.work() || state.needsMending();
+        boolean isBehind = count() || state.needsMending();
         boolean rests = !isBehind
                 && matching.waiting() == 0
                 && matching.hasScannedAll()
@@ -355,7 +359,23 @@ final class Reconciler implements StateMachineExtension.Duty {
                 matching.cursors().stream()
                         .map(cursor -> new ShardStatus.Feed(cursor.takenSeq, cursor.problem))
                         .toList(),
-                state.books().level().atLeast(FeatureLevel.V0_4) ? failures.byGateway() : List.of());
+                state.books().level().atLeast(FeatureLevel.V0_4) ? besideFeeds() : List.of());
+    }
+
+    /** Returns whether more is left. */
+    private boolean count() {
+        boolean moreFailures = failures.work();
+        return resolvedRows.work() || moreFailures;
+    }
+
+    private List<Sums> besideFeeds() {
+        return IntStream.range(0, extension.feeds().size())
+                .mapToObj(gateway -> {
+                    Sums sums = resolvedRows.of(gateway);
+                    sums.add(failures.of(gateway));
+                    return sums;
+                })
+                .toList();
     }
 
     @Override

@@ -11,7 +11,7 @@ import pay.tessaly.money.reconcile.Sums;
  *
  * @param lagMs the age of the oldest thing that it may not have looked at, or {@link #UNKNOWN}
  * @param restsAt if it has nothing in flight or uncommitted, the end of its archive; otherwise {@link #UNKNOWN}
- * @param failures for each gateway, what the shard's late failures add to its balance. It is empty below V0_4
+ * @param besideFeeds for each gateway, what the shard's late failures and resolved rows add to its balance. It is empty below V0_4
  */
 public record ShardStatus(
         Sums atGateway,
@@ -22,7 +22,7 @@ public record ShardStatus(
         long lagMs,
         long restsAt,
         List<Feed> feeds,
-        List<Sums> failures)
+        List<Sums> besideFeeds)
         implements Encodable {
     public static final long UNKNOWN = -1;
 
@@ -34,8 +34,8 @@ public record ShardStatus(
         inLedger.write(out);
         out.number(matched).number(waiting).number(openBreaks).number(lagMs).number(restsAt);
         out.list(feeds, (feed, to) -> to.number(feed.position).text(feed.problem));
-        if (!failures.isEmpty()) {
-            out.list(failures, Sums::write);
+        if (!besideFeeds.isEmpty()) {
+            out.list(besideFeeds, Sums::write);
         }
     }
 

@@ -205,7 +205,26 @@ class MatchingTest {
 
         FailureTotals totals = new FailureTotals(state, 1);
         assertThat(totals.work()).isFalse();
-        assertThat(totals.byGateway().getFirst().of("USD")).isEqualTo(5);
+        assertThat(totals.of(0).of("USD")).isEqualTo(5);
+    }
+
+    @Test
+    void aResolvedRowCountsInTheBalanceOfItsOwnGateway() {
+        upgrade();
+        feeds.getLast().add(new Settlements.Row(1, new Movement("op", Movement.Type.UNKNOWN, "", 0, "", "odd"), ""));
+        pass(30);
+        ResolvedRows resolved = new ResolvedRows(state, 2);
+        resolved.work();
+        state.apply(
+                new ReconcileCommand.ResolveUnknown(
+                        1, "", Break.Resolution.WRITE_OFF, "n", Movement.Type.UNKNOWN_OUT, "USD", 7),
+                nowMs);
+
+        for (ResolvedRows leaders : List.of(resolved, resolved, new ResolvedRows(state, 2))) {
+            assertThat(leaders.work()).isFalse();
+            assertThat(leaders.of(0).of("USD")).isZero();
+            assertThat(leaders.of(1).of("USD")).isEqualTo(-7);
+        }
     }
 
     private void upgrade() {

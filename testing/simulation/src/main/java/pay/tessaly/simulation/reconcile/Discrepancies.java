@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
@@ -112,7 +111,7 @@ public final class Discrepancies implements Scenario {
         }
         JsonNode status = awaitRest();
         checkPosition(status);
-        Map<String, Long> feed = feedTotals(true);
+        Map<String, Long> feed = feedTotals();
         status.path("currencies")
                 .forEach(row -> feed.putIfAbsent(row.path("currency").asString(), 0L));
         Violation.unless(
@@ -145,13 +144,12 @@ public final class Discrepancies implements Scenario {
         }
     }
 
-    private Map<String, Long> feedTotals(boolean withUnknownRows) {
+    private Map<String, Long> feedTotals() {
         return world.gateway()
                 .settlements()
                 .lines()
                 .skip(1)
                 .map(line -> line.split(","))
-                .filter(row -> withUnknownRows || !row[2].equals(OperationType.RESERVE_HOLD.label()))
                 .collect(Collectors.toMap(
                         row -> row[5],
                         row -> Long.parseLong(row[6]) * LateFacts.sign(row[2]),
@@ -164,7 +162,7 @@ public final class Discrepancies implements Scenario {
         status.at("/feeds/0/balances")
                 .forEach(each -> shown.put(
                         each.path("currency").asString(), each.path("amount").asLong()));
-        Map<String, Long> feed = feedTotals(false);
+        Map<String, Long> feed = feedTotals();
         Violation.unless(shown.equals(feed), "the gateway holds %s, but its position is %s", feed, shown);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -51,7 +50,6 @@ class BreakResolutionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "resolved-row-leaves-gateway-overdrawn", withExceptions = AssertionError.class)
     void aResolvedRowCountsInItsGatewaysBalance() {
         serveOnly("1,op,top_up,,,USD,5000\n");
         resolve(openBreak(), "'resolution': 'write_off', 'direction': 'in'");

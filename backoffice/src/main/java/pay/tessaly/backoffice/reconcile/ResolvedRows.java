@@ -1,0 +1,74 @@
+package pay.tessaly.backoffice.reconcile;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.Sums;
+
+/** What unknown rows add to each gateway's balance, once an operator has said which way their money went. */
+final class ResolvedRows {
+    private static final int BREAKS_PER_TURN = 200;
+
+    private record Resolved(String subject, int gateway, String currency, long net) {}
+
+    private final Reconciliation state;
+    private final int gateways;
+
+    /** The breaks that haven't been looked at. An unknown row's never changes once it is resolved. */
+    private final BitSet unseen = new BitSet();
+
+    private final List<Resolved> resolved = new ArrayList<>();
+    private int lastBreak;
+
+    ResolvedRows(Reconciliation state, int gateways) {
+        this.state = state;
+        this.gateways = gateways;
+    }
+
+    /** Returns whether more are left. */
+    boolean work() {
+        unseen.set(lastBreak + 1, state.breaks().count() + 1);
+        lastBreak = state.breaks().count();
+        BitSet closed = (BitSet) unseen.clone();
+        state.breaks().removeOpenFrom(closed);
+        closed.stream().limit(BREAKS_PER_TURN).forEach(number -> {
+            unseen.clear(number);
+            Break found = state.breaks().find(number);
+            if (found != null && found.difference().cause() == Difference.Cause.UNKNOWN_ROW) {
+                count(found);
+            }
+        });
+        return closed.cardinality() > BREAKS_PER_TURN;
+    }
+
+    private void count(Break found) {
+        Difference row = found.difference();
+        gatewayOf(row)
+                .ifPresent(gateway -> row.amounts()
+                        .forEach((currency, net) ->
+                                resolved.add(new Resolved(found.subject(), gateway, currency, net))));
+    }
+
+    /** A break of release 0.3 doesn't name it. */
+    private OptionalInt gatewayOf(Difference row) {
+        OptionalInt named = MatchKeys.gatewayNamed(row.either().parent());
+        return named.isPresent() || (gateways > 1 && row.owner().isEmpty())
+                ? named
+                : OptionalInt.of(Gateway.placeOf(row.owner(), gateways));
+    }
+
+    /** After a split both shards have a break, and its owner counts it. */
+    Sums of(int gateway) {
+        Sums sums = new Sums();
+        resolved.stream()
+                .filter(row ->
+                        row.gateway == gateway && state.books().ownership().owns(row.subject))
+                .forEach(row -> sums.add(row.currency, row.net));
+        return sums;
+    }
+}
