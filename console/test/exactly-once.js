@@ -45,6 +45,25 @@ export function exactlyOnceTests() {
       await press("Close");
     });
 
+    test(`a ${noun} from before a restore is shown once, also after a gap in the numbers`, async () => {
+      const id = `${noun}-restored`;
+      await sell(id);
+      const terms = noun === "refund" ? { seller: id } : { currency: "USD" };
+      await api("PUT", `/v1/${place}/${id}/${noun}s/console-0a1b2c3d-2?wait=60`, { ...terms, amount: 300 });
+      await visit(`${place}/${id}`);
+      await send(opener, verb, "3");
+      await see(`An earlier ${noun} of $3.00 was made`);
+      await see("Nothing was sent");
+      assert.equal(await payable(id), 700);
+
+      await page.getByLabel(`This is another ${noun}`).check();
+      await press(verb);
+      await closed();
+      await send(opener, verb, "1");
+      await closed();
+      assert.equal(await payable(id), 300);
+    });
+
     test(`after a reload, a lost ${noun} is shown, and another is made only if the user says so`, async () => {
       const id = `${noun}-again`;
       await sell(id);

@@ -80,6 +80,7 @@ export function refundAll({ id, currency }) {
     (saved) => `of all that remained, ${money(saved.amount, currency)},`,
     ({ status }) =>
       status === "failed" ? "was declined in whole or in part; the list of refunds shows which" : undefined,
+    false,
   );
   ask(
     {

@@ -10,6 +10,7 @@ import { time } from "./format.js";
 import { notice } from "./parts.js";
 
 const MAX_SHOWN = 3;
+const NUMBERED = /^console-([0-9a-f]{8})-([0-9]+)$/;
 
 /** @param {string} prefix */
 export function newId(prefix) {
@@ -32,23 +33,32 @@ export class Once {
   #wasSent = false;
   /** @type {string[]} */
   #oldItems = [];
+  /** @type {Map<string, number>} The last number shown of each history before a restore. */
+  #restored = new Map();
 
   /**
    * @param {string} noun
    * @param {string} list the path that an id is added to
    * @param {(saved: T) => string} describe its terms, as in "of $5.00"
    * @param {(saved: T) => string | undefined} [fateOf] where its status doesn't tell it all
+   * @param {boolean} [isListed] false only if a second request can't repeat the first one's money
    */
-  constructor(noun, list, describe, fateOf = () => undefined) {
+  constructor(noun, list, describe, fateOf = () => undefined, isListed = true) {
+    this.isListed = isListed;
     this.fateOf = fateOf;
     this.noun = noun;
     this.list = list;
     this.describe = describe;
-    this.answeredItem = `tpay-answered/${session.history}${list}`;
     // What is answered while this dialog is open, in another, is news to this one.
-    this.answered = Number(localStorage.getItem(this.answeredItem));
+    this.answered = this.#answeredIn(session.history);
     this.ready = this.#catchUp().catch(() => {});
   }
+
+  /** @param {string | undefined} history */
+  #answeredItem = (history) => `tpay-answered/${history}${this.list}`;
+
+  /** @param {string | undefined} history */
+  #answeredIn = (history) => Number(localStorage.getItem(this.#answeredItem(history)));
 
   /** A restore forgets some numbers that the gateway has seen, so each history has its own. @param {number} number */
   #pathOf = (number) => `${this.list}/console-${session.history}-${number}`;
@@ -71,6 +81,21 @@ export class Once {
     return found.filter((saved) => saved !== undefined);
   }
 
+  /** Their numbers may have gaps, and the cluster doesn't know every history that it has lost, so the list is read. */
+  async #unansweredBeforeRestore() {
+    /** @type {T[]} */
+    const newest = this.isListed && session.history ? (await get(`${this.list}?limit=100`))[`${this.noun}s`] : [];
+    const unanswered = newest.flatMap((saved) => {
+      const [, history, number] = NUMBERED.exec(saved.id) ?? [];
+      const isNews = Number(number) > this.#answeredIn(history) || saved.status === "pending";
+      return history && history !== session.history && isNews ? [{ saved, history, number: Number(number) }] : [];
+    });
+    for (const { history, number } of unanswered) {
+      this.#restored.set(history, Math.max(number, this.#restored.get(history) ?? this.#answeredIn(history)));
+    }
+    return unanswered.slice(0, MAX_SHOWN).map(({ saved }) => saved);
+  }
+
   async #lastUsed() {
     let [used, free] = [0, 1];
     while (await this.#find(free)) {
@@ -87,7 +112,7 @@ export class Once {
   async #catchUp() {
     const last = await this.#lastUsed();
     /** @type {T[]} */
-    const shown = await this.#leftInDoubtByRelease03();
+    const shown = [...(await this.#leftInDoubtByRelease03()), ...(await this.#unansweredBeforeRestore())];
     for (let number = last; number > Math.max(0, last - MAX_SHOWN); number--) {
       const saved = await this.#find(number);
       if (saved && (number > this.answered || saved.status === "pending")) {
@@ -154,7 +179,8 @@ export class Once {
     }
     if (this.element.isConnected) {
       this.answered = this.#number;
-      localStorage.setItem(this.answeredItem, String(this.#number));
+      localStorage.setItem(this.#answeredItem(session.history), String(this.#number));
+      this.#restored.forEach((number, history) => localStorage.setItem(this.#answeredItem(history), String(number)));
       this.#oldItems.forEach((item) => localStorage.removeItem(item));
     }
     [this.#number, this.#wasSent] = [this.#number + 1, false];
