@@ -2,10 +2,12 @@
 
 **Found by** a model-run test of the fixes to the event feed.
 
-**How it shows.** A leg's `payable_at` has passed when it is sold. A reader that follows the feed closely gets its `funds.released` before its `checkout.completed`.
+**How it showed.** A leg's `payable_at` has passed when it is sold. A reader that follows the feed closely got its `funds.released` before its `checkout.completed`.
 
-**Cause.** Not traced. The ledger releases such funds as it posts the sale, which is before the checkout's shard has saved the completion. So the fix of [release-comes-before-its-sale](release-comes-before-its-sale.md) probably finds no event to wait for.
+**Cause.** The ledger releases such funds as it posts the sale, which is before the checkout's shard has saved the completion. So the fix of [release-comes-before-its-sale](release-comes-before-its-sale.md) found no event to wait for.
 
-**It is open,** and no fix has been tried.
+**Fix.** `ReleaseOrder` first reads each release's checkout, and holds the run back while that leg is being posted. Looking only at releases that came soon after their sale would miss a completion that a change of leader delays.
 
-**Test.** `FeedOrderTest.aReleaseThatIsDueAtOnceComesAfterItsSale` is expected to fail.
+**Cost.** A page takes one more read for each release in it.
+
+**Test.** `FeedOrderTest.aReleaseThatIsDueAtOnceComesAfterItsSale`.

@@ -6,8 +6,10 @@
 
 **Cause.** The two are recorded on different shards.
 
-**Fix.** None yet, and none was tried. The refund would have to wait for its seller's ledger shard, as a release waits for its checkout's. Runs are held back whole, so two could then wait for
-each other: pages need a position for each event first. Late facts weren't looked at.
+**It is open.** We worked a fix through on paper, and didn't build it. The refund would wait for its seller's ledger shard, as a release waits for its checkout's.
+Nothing records whether a refund knew of the release, so only their times can order them, and those come from two clocks. Take a checkout shard with the refund of A and then the sale of B, and a ledger shard
+with the release of B and then that of A. If the ledger's clock is behind, A's release is dated before A's refund, and each shard's first event waits for the other's second. The feed would stop there for good,
+which is worse than this order. A sound fix has each refund read the ledger before it ends, so that refunds stop whenever a ledger shard does.
 
 **Cost.** None.
 

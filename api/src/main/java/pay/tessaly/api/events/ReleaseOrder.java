@@ -2,6 +2,7 @@ package pay.tessaly.api.events;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,11 +16,14 @@ import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * A release is its seller's shard's event, and the sale is its checkout's shard's. So before releases go out, this looks at
@@ -31,11 +35,58 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     /** A reader that is further behind has had the sale once it is this far past the release, whichever clock is ahead. */
     private static final long CLOCKS_APART_MS = 10_000;
 
+    /** In this order, so that a sale that ends in between is among the unread events. */
     void mustWait(List<Event> events, Consumer<Boolean> then) {
-        Placement placement = exchange.placement();
-        Map<Integer, List<Funds>> byShard = events.stream()
+        List<Funds> released = events.stream()
                 .filter(event -> event.kind() == Stored.RELEASED_FUNDS)
                 .map(event -> Funds.read(new Decoder(event.value())))
+                .toList();
+        hasOpenSale(released, isOpen -> {
+            if (isOpen) {
+                then.accept(true);
+            } else {
+                hasUnreadSale(released, then);
+            }
+        });
+    }
+
+    /** The ledger has a sale before its checkout's shard hears so, and only then does the sale have an event. */
+    private void hasOpenSale(List<Funds> released, Consumer<Boolean> then) {
+        if (released.isEmpty()) {
+            then.accept(false);
+        }
+        List<Boolean> open = new ArrayList<>();
+        for (Funds funds : released) {
+            Shard shard = exchange.placement().owner(ShardKinds.CHECKOUT, funds.checkout());
+            Query query = new Query.Find(funds.checkout(), Query.Until.NOW, 0);
+            exchange.reactor()
+                    .router()
+                    .read(
+                            shard.id(),
+                            query,
+                            0,
+                            answer -> exchange.run(() -> {
+                                open.add(isBeingPosted(funds, Exchange.body(answer)));
+                                if (open.size() == released.size()) {
+                                    then.accept(open.contains(true));
+                                }
+                            }));
+        }
+    }
+
+    /** A checkout that was lost with its shard has no event to wait for. */
+    private static boolean isBeingPosted(Funds funds, Decoder found) {
+        if (found.choice(Verdict.ALL) != Verdict.OK) {
+            return false;
+        }
+        Checkout checkout = Checkout.read(funds.checkout(), found);
+        int leg = checkout.order().legOf(funds.seller());
+        return leg >= 0 && checkout.isSold(leg) && !checkout.hasEnded(leg);
+    }
+
+    private void hasUnreadSale(List<Funds> released, Consumer<Boolean> then) {
+        Placement placement = exchange.placement();
+        Map<Integer, List<Funds>> byShard = released.stream()
                 .collect(Collectors.groupingBy(
                         funds -> placement
                                 .owner(ShardKinds.CHECKOUT, funds.checkout())

@@ -53,7 +53,6 @@ class FeedOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "due-release-comes-before-its-sale", withExceptions = AssertionError.class)
     void aReleaseThatIsDueAtOnceComesAfterItsSale() {
         String due = ORDER.replace("\"payable_on_release\": true", "\"payable_at\": \"2020-01-01T00:00:00Z\"");
         List<String> events = new ArrayList<>();
