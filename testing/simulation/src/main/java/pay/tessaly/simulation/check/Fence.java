@@ -1,11 +1,14 @@
 package pay.tessaly.simulation.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -22,11 +25,13 @@ public final class Fence implements Scenario {
     private final World world;
     private final TrueOwners owners;
     private final Map<Integer, Integer> latestTermLed = new HashMap<>();
+    private final Canaries canaries = new Canaries(this::termsOf);
 
     public Fence(World world) {
         this.world = world;
         owners = new TrueOwners(world);
         world.gateway().onCall(this::onCall);
+        world.gateway().onExchange(canaries);
     }
 
     private void onCall(Machine caller, Request request) {
@@ -37,7 +42,7 @@ public final class Fence implements Scenario {
         }
         String kind = reference.group(1).equals("p") ? ShardKinds.LEDGER : ShardKinds.CHECKOUT;
         int shard = owners.of(caller.node().view().placement(), kind, reference.group(2));
-        if (!leads(caller, shard) && !isCanary(caller, request)) {
+        if (!leads(caller, shard) && !canaries.allows(caller, request)) {
             world.time().fail(caller + " called the gateway for shard " + shard + " after it was deposed", null);
         }
     }
@@ -53,13 +58,12 @@ public final class Fence implements Scenario {
         return own != null && own.leading() && own.term() >= latestTermLed.getOrDefault(shard, 0);
     }
 
-    /** The leader of any shard may test the search with an operation that is in the settlement feed. */
-    private boolean isCanary(Machine caller, Request request) {
-        return request.method().equals("GET")
-                && caller.node().view().placement().shards().stream()
-                        .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID && leads(caller, shard.id()))
-                && world.gateway()
-                        .hasServedRow(
-                                request.target().substring(request.target().indexOf('=') + 1));
+    private Set<Canaries.Term> termsOf(Machine caller) {
+        return caller.node().view().placement().shards().stream()
+                .map(Shard::id)
+                .filter(shard -> shard != Shard.DIRECTORY_ID && leads(caller, shard))
+                .map(shard -> new Canaries.Term(
+                        shard, requireNonNull(caller.node().inspect(shard)).term()))
+                .collect(Collectors.toSet());
     }
 }

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,7 +42,6 @@ public final class CardGateway implements Surroundings {
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
 
     private final List<Exchanges> exchanges = new ArrayList<>();
-    private final Set<String> servedPages = new HashSet<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
     private long interceptedDelayMs;
@@ -130,11 +127,6 @@ public final class CardGateway implements Surroundings {
         return answers.getFirst().status() == 200 ? answers.getFirst().bodyText() : settlements();
     }
 
-    /** Whether a node has been sent a row of the settlement feed with this reference. */
-    public boolean hasServedRow(String reference) {
-        return servedPages.stream().anyMatch(page -> page.contains(',' + reference + ','));
-    }
-
     /** Whether no request is held up or running, and no operation is pending. */
     public boolean isIdle() {
         return gateway.stats().unsettled() == 0;
@@ -160,9 +152,6 @@ public final class CardGateway implements Surroundings {
             world.exchange(handler, request, timeoutMs, response -> {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
-                if (request.target().startsWith("/v1/settlements")) {
-                    servedPages.add(response.bodyText());
-                }
                 exchanges.forEach(each -> each.answered(caller, request, response));
                 loop.execute(() -> then.accept(response));
             });
