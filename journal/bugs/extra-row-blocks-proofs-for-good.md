@@ -6,6 +6,9 @@
 
 **Cause.** `AbsenceProof` takes the row for a canary, and a canary is awaited until the search shows it.
 
-**It is open,** and no code was tried. Dropping a canary once a newer one shows would end the wait. But if the search lags for payouts and not for captures, that missed canary is the only sign of it, so money could move twice. Reading the row's operation by its id first would tell the two apart.
+**Fix.** When the search misses a canary from the feed, that row's operation is read by its id, which has no lag. If the gateway doesn't know it, or gives it another reference or type, the row before it takes its place. If it exists, the wait goes on.
+Dropping a canary once a newer one shows was simpler. But if the search lags for payouts and not for captures, that missed canary is the only sign of it.
 
-**Test.** `AbsenceTest.aRowOfNoOperationHoldsNoProofUp` is expected to fail.
+**Cost.** One read for each canary from the feed that is missed.
+
+**Test.** `AbsenceTest.aRowOfNoOperationHoldsNoProofUp` and `theRowBeforeItStillTestsTheSearch`.

@@ -2,7 +2,6 @@ package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -24,15 +23,20 @@ import pay.tessaly.money.saga.OperationRef;
 public final class AbsenceProof {
     private final CallDispatcher dispatcher;
     private final OperationRef ref;
+    private final OwnRows rows;
     private final ArrayDeque<SearchCanary.Sample> awaited = new ArrayDeque<>(2);
     private long chosenMs = ShardFeed.NEVER;
     private long shownUpToMs = ShardFeed.NEVER;
     private boolean inRound;
     private boolean missed;
 
+    /** A canary from the feed that the search has just missed. */
+    private SearchCanary.@Nullable Known suspect;
+
     AbsenceProof(CallDispatcher dispatcher, OperationRef ref) {
         this.dispatcher = dispatcher;
         this.ref = ref;
+        rows = new OwnRows(dispatcher, ref);
     }
 
     /** For a search that is to show whatever was made by this time. */
@@ -63,25 +67,56 @@ public final class AbsenceProof {
 
     private void sampleFeed(long nowMs) {
         if (canaries().takeTurnAtFeed(gateway().placeOf(ref), nowMs)) {
-            dispatcher.feed().lastRows(gateway().placeOf(ref), rows -> {
-                for (Settlements.Row row : rows.reversed()) {
-                    OperationRef settled = callOf(row);
-                    if (settled != null) {
-                        canaries().addFromFeed(settled, dispatcher.loop().nowMs());
-                        return;
-                    }
-                }
-            });
+            dispatcher
+                    .feed()
+                    .lastRows(
+                            gateway().placeOf(ref),
+                            last -> canaries()
+                                    .addFromFeed(
+                                            last.reversed().stream()
+                                                    .mapMulti(this::settledIn)
+                                                    .toList(),
+                                            dispatcher.loop().nowMs()));
+        }
+    }
+
+    /** A late fact's row has its parent's reference, and another id. */
+    private void settledIn(Settlements.Row row, Consumer<SearchCanary.Known> then) {
+        OperationRef call = dispatcher.feed().references().parse(row.reference());
+        if (call != null && !row.movement().type().isLateFact()) {
+            then.accept(new SearchCanary.Known(call, row.movement().id()));
         }
     }
 
     /** Makes one request. */
     public void searchCanary(Consumer<GatewayResult> then) {
         SearchCanary.Sample canary = awaited.getFirst();
-        gateway().searchAny(canary.ref, (gatewayResult, _) -> {
+        SearchCanary.Known known = canary.known();
+        if (known.equals(suspect)) {
+            suspect = null;
+            checkRow(canary, known, then);
+            return;
+        }
+        gateway().searchAny(known.ref(), (gatewayResult, _) -> {
             canary.shown |= gatewayResult.isOperation();
             missed = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
+            if (!canary.exists && (missed || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
+                suspect = known;
+            }
             then.accept(gatewayResult);
+        });
+    }
+
+    /** A row may be of no operation, which no search would ever show. A read by id has no lag, so it tells. */
+    private void checkRow(SearchCanary.Sample canary, SearchCanary.Known known, Consumer<GatewayResult> then) {
+        gateway().readAny(known.ref(), known.operation(), answer -> {
+            missed = answer.isOperation();
+            boolean isNone =
+                    answer == GatewayResult.Nothing.REJECTED || answer == GatewayResult.Nothing.REFERENCE_TAKEN;
+            if (missed || isNone) {
+                canary.judge(known, missed);
+            }
+            then.accept(missed || isNone ? GatewayResult.Nothing.NOT_FOUND : answer);
         });
     }
 
@@ -94,35 +129,14 @@ public final class AbsenceProof {
         long askedMs = dispatcher.loop().nowMs();
         searchCanary(answer -> {
             dispatcher.scheduler().observeUnqueued(answer, askedMs);
-            if (dispatcher.mayCall() && (answer.isOperation() || missed)) {
+            if (dispatcher.mayCall() && (answer.isOperation() || answer == GatewayResult.Nothing.NOT_FOUND)) {
                 afterCanaries(madeByMs, search);
             }
         });
     }
 
-    /** The id of an operation that the feed has under the reference, or null. */
-    public @Nullable String settledOperation() {
-        return rows().filter(row -> callOf(row) != null)
-                .map(row -> row.movement().id())
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Whether a row that isn't understood has the reference, and no amount that tells it from the call's own row. */
-    boolean mayBeInUnknownRow() {
-        InFlightCall open = dispatcher.find(ref);
-        return CallSafety.movesMoney(ref.kind())
-                && rows().map(Settlements.Row::movement)
-                        .anyMatch(row -> row.type().isUnknown()
-                                && (open == null
-                                        || row.currency().isEmpty()
-                                        || Math.abs(row.amount()) == open.call().amount()));
-    }
-
-    private Stream<Settlements.Row> rows() {
-        String reference = dispatcher.feed().references().reference(ref);
-        return dispatcher.feed().rowsOf(ref.owner()).stream()
-                .filter(row -> row.reference().equals(reference));
+    OwnRows rows() {
+        return rows;
     }
 
     /** After a look-up that was answered and empty: up to when it is known that nothing was made. */
@@ -136,7 +150,7 @@ public final class AbsenceProof {
         if (!CallSafety.movesMoney(ref.kind())) {
             return Long.MAX_VALUE;
         }
-        return settledOperation() != null || mayBeInUnknownRow()
+        return rows.haveSettled() || rows.haveUnknown()
                 ? ShardFeed.NEVER
                 : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(gateway().placeOf(ref)));
     }
@@ -144,13 +158,6 @@ public final class AbsenceProof {
     /** After a search that was answered and empty: whether the call has made nothing, given that no copy could run after this time. */
     public boolean holds(long madeByMs) {
         return gateway().profile().promisesBounds() && vouchedMs() >= madeByMs;
-    }
-
-    /** A late fact's row has its parent's reference, and another id. */
-    private @Nullable OperationRef callOf(Settlements.Row row) {
-        return row.movement().type().isLateFact()
-                ? null
-                : dispatcher.feed().references().parse(row.reference());
     }
 
     private Gateway gateway() {

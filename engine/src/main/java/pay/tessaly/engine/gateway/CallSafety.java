@@ -371,6 +371,10 @@ final class CallSafety {
         stopSending(Outcome.Result.DECLINED, outwaitedMs());
     }
 
+    boolean isFailedByOperator() {
+        return failedByOperator;
+    }
+
     /** A pause ends when a look-up can first be proof. */
     long shortenForProof(long pauseMs, long nowMs) {
         return provableAtMs > nowMs && provableAtMs < nowMs + pauseMs ? provableAtMs - nowMs : pauseMs;

@@ -42,4 +42,7 @@ public interface Gateway {
 
     /** Reads the call's operation by its id. */
     void read(GatewayCall call, String operation, Consumer<GatewayResult> then);
+
+    /** Like {@link #read}, whatever the terms. An operation of another reference or type gives {@code REFERENCE_TAKEN}. */
+    void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then);
 }

@@ -228,6 +228,21 @@ public final class HttpGateway implements Gateway {
         get(call.ref(), pathOf(operation), reader, then);
     }
 
+    @Override
+    public void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then) {
+        Function<byte[], GatewayResult> reader = body -> {
+            GatewayOperation found = HttpAnswers.operation(body);
+            if (!found.id().equals(operation)) {
+                return GatewayResult.Nothing.MISMATCH;
+            }
+            return found.reference().equals(references.reference(ref))
+                            && found.type().equals(GatewayOperation.typeOf(ref.kind()))
+                    ? found.gatewayResult()
+                    : GatewayResult.Nothing.REFERENCE_TAKEN;
+        };
+        get(ref, pathOf(operation), reader, then);
+    }
+
     /** In a path, a plus is no space. */
     private static String pathOf(String operation) {
         return "/v1/operations/" + URLEncoder.encode(operation, UTF_8).replace("+", "%20");

@@ -309,7 +309,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (answered == Activity.SENDING) {
             onSent(gatewayResult, nowMs);
         } else if (answered == Activity.SEARCHING) {
-            if (findsInFeed(gatewayResult)) {
+            OwnRows rows = absence().rows();
+            boolean rowsCount = !safety().isFailedByOperator() || !rows.areDisowned();
+            if (rowsCount && findsInFeed(gatewayResult, nowMs)) {
                 return;
             }
             Outcome.Result proved = safety().onLookedUp(
@@ -318,10 +320,16 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                             nowMs,
                             dispatcher.scheduler().safeWindowMs(),
                             absence().vouchedMs());
-            if (proved != null && !absence().mayBeInUnknownRow()) {
+            boolean mayBeInUnknownRow = rowsCount && rows.haveUnknown();
+            if (proved != null && !mayBeInUnknownRow) {
                 dispatcher.report(this, new Outcome(ref(), proved, ""));
                 return;
             }
+            if (mayBeInUnknownRow && !safety().maySend(nowMs)) {
+                settled = rows.toRead(nowMs);
+            }
+        } else if (pending == null) {
+            absence().rows().onRead(gatewayResult, nowMs);
         }
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
@@ -336,17 +344,18 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     /** Whatever has other terms is the look-up's to judge. */
-    private boolean findsInFeed(GatewayResult lookedUp) {
+    private boolean findsInFeed(GatewayResult lookedUp, long nowMs) {
         if (lookedUp != GatewayResult.Nothing.REFERENCE_TAKEN
-                && CallSafety.movesMoney(kind)
-                && dispatcher.scheduler().gateway().profile().needsSearch(kind)) {
-            settled = absence().settledOperation();
+                && dispatcher.scheduler().gateway().profile().needsSearch(kind)
+                && absence().rows().haveSettled()) {
+            settled = absence().rows().toRead(nowMs);
         }
-        if (settled != null) {
-            safety().onSettledUnseen();
-            startAfter(lookedUp.isAnswer() ? 0 : FIRST_PAUSE_MS);
+        if (settled == null) {
+            return false;
         }
-        return settled != null;
+        safety().onSettledUnseen();
+        startAfter(lookedUp.isAnswer() ? 0 : FIRST_PAUSE_MS);
+        return true;
     }
 
     private void onSent(GatewayResult gatewayResult, long nowMs) {
@@ -389,7 +398,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** Returns false if the gateway has the operation or its feed may, which then only the gateway can decide. */
     boolean failByOperator() {
-        if (absence().mayBeInUnknownRow()) {
+        if (absence().rows().haveUnknown() && !absence().rows().areDisowned()) {
             return false;
         }
         if (lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH) {

@@ -18,16 +18,44 @@ final class SearchCanary {
     /** The feed is asked only by a leader that has seen nothing made for this long. */
     private static final long IDLE_MS = 4000;
 
+    /** @param operation its id, if that is from a row */
+    record Known(OperationRef ref, String operation) {}
+
     static final class Sample {
-        final OperationRef ref;
+        /** Newest first. Each stands in if those before it are rows of no operation. */
+        private final List<Known> candidates;
+
+        private int current;
         final long madeAfterMs;
         private final long madeByMs;
+        boolean exists;
+
+        /** Or it has nothing left to show. */
         boolean shown;
 
-        private Sample(OperationRef ref, long madeAfterMs, long madeByMs) {
-            this.ref = ref;
+        private Sample(List<Known> candidates, boolean exists, long madeAfterMs, long madeByMs) {
+            this.candidates = candidates;
+            this.exists = exists;
             this.madeAfterMs = madeAfterMs;
             this.madeByMs = madeByMs;
+        }
+
+        Known known() {
+            return candidates.get(current);
+        }
+
+        /** Takes what a read by id has shown. Another proof's read may have come first. */
+        void judge(Known read, boolean found) {
+            if (exists || !read.equals(known())) {
+                return;
+            }
+            if (found) {
+                exists = true;
+            } else if (current + 1 < candidates.size()) {
+                current++;
+            } else {
+                shown = true;
+            }
         }
     }
 
@@ -49,7 +77,7 @@ final class SearchCanary {
     void add(OperationRef succeeded, long madeAfterMs, long nowMs) {
         nextSampleMs = nowMs + SAMPLE_EVERY_MS;
         feedDueMs.put(gateway.placeOf(succeeded), nowMs + IDLE_MS);
-        keep(new Sample(succeeded, madeAfterMs, nowMs), seenMade);
+        keep(new Sample(List.of(new Known(succeeded, "")), true, madeAfterMs, nowMs), seenMade);
     }
 
     /** Whether the caller should now fetch the last row of this gateway's feed. */
@@ -61,25 +89,36 @@ final class SearchCanary {
         return due;
     }
 
-    void addFromFeed(OperationRef settled, long nowMs) {
-        if (fromFeed.stream().noneMatch(sample -> sample.ref.equals(settled))) {
-            keep(new Sample(settled, ShardFeed.NEVER, nowMs), fromFeed);
+    /** @param settled the feed's last operations, newest first */
+    void addFromFeed(List<Known> settled, long nowMs) {
+        if (!settled.isEmpty()
+                && fromFeed.stream()
+                        .noneMatch(sample -> sample.candidates.getFirst().equals(settled.getFirst()))) {
+            keep(new Sample(settled, false, ShardFeed.NEVER, nowMs), fromFeed);
         }
     }
 
-    private static void keep(Sample sample, ArrayDeque<Sample> newestFirst) {
+    /** Those that aren't due yet don't count, or a long lag would leave none that is. */
+    private void keep(Sample sample, ArrayDeque<Sample> newestFirst) {
         newestFirst.addFirst(sample);
-        if (newestFirst.size() > SAMPLES) {
+        long due = newestFirst.stream()
+                .filter(each -> isDue(each, sample.madeByMs))
+                .count();
+        for (; due > SAMPLES; due--) {
             newestFirst.removeLast();
         }
+    }
+
+    private boolean isDue(Sample sample, long nowMs) {
+        return sample.madeByMs + gateway.profile().searchLagMs() < nowMs;
     }
 
     /** The newest of each sort that the search of this ref's gateway must show by now. */
     List<Sample> due(OperationRef ref, long nowMs) {
         return Stream.of(seenMade, fromFeed)
                 .flatMap(newestFirst -> newestFirst.stream()
-                        .filter(sample -> sample.madeByMs + gateway.profile().searchLagMs() < nowMs
-                                && gateway.placeOf(sample.ref) == gateway.placeOf(ref))
+                        .filter(sample -> isDue(sample, nowMs)
+                                && gateway.placeOf(sample.known().ref()) == gateway.placeOf(ref))
                         .findFirst()
                         .stream())
                 .toList();

@@ -95,7 +95,6 @@ class AbsenceTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "extra-row-blocks-proofs-for-good", withExceptions = AssertionError.class)
     void aRowOfNoOperationHoldsNoProofUp() {
         String before = world.gateway().settlements();
         serveFeed(before
@@ -108,6 +107,84 @@ class AbsenceTest extends DoubtWorld {
         time.passMs(70_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    @Test
+    void theRowBeforeItStillTestsTheSearch() {
+        time.passMs(100_000);
+        breach(FAR_BEHIND);
+        refund(REFUND);
+        time.passMs(3000);
+        serveFeedWith("op_none,payout,%s:p:z:none:1,,USD,25,t");
+        time.passMs(5000);
+        in("\"error_500_before\": 1", this::payOut);
+        time.passMs(80_000);
+        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(1);
+
+        time.passMs(25_000);
+        expectEachOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "op_none,payout,%s:p:a:p:1,,USD,100,t",
+                "op_none,attempt,%s:p:a:p:1,,USD,n/a,t",
+                ",attempt,%s:p:a:p:1,,USD,100,t"
+            })
+    void anOperatorCanEndAPayoutWhoseRowTheGatewayKeepsDisowning(String row) {
+        in("\"error_500_before\": 1", this::payOut);
+        serveFeedWith(row);
+        time.passMs(300_000);
+        settleAsFailed("p:a:p:1");
+        time.passMs(200_000);
+        assertThat(status(PAYOUT)).isEqualTo("pending");
+
+        time.passMs(130_000);
+        settleAsFailed("p:a:p:1");
+        time.passMs(45_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("failed");
+        assertThat(made(OperationType.PAYOUT)).isEmpty();
+    }
+
+    @Test
+    void aRowThatIsNotUnderstoodIsReadByItsId() {
+        time.passMs(100_000);
+        breach("\"search_lag_ms\": 2000000");
+        in(HIDDEN, this::payOut);
+        serveFeed(world.gateway().settlements().replace(",payout,", ",transfer_out,"));
+        time.passMs(30_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    void aSearchThatMayLagLongIsTestedOnABusyShardToo() {
+        declare(new GatewayProfile(30_000, 20_000, true, true));
+        time.passMs(100_000);
+        breach(FAR_BEHIND);
+        answer(request -> request.target().equals("/v1/refunds"), STORED_ERROR);
+        refund(REFUND);
+        time.passMs(100);
+        heal();
+        for (int number = 0; number < 80; number++) {
+            order(CHECKOUT + number, "tok");
+            time.passMs(1000);
+        }
+
+        assertThat(sent("/v1/refunds")).as("while the search misses the sales").isEqualTo(1);
+    }
+
+    /** @param cells those after the seq, with a place for the cluster's name */
+    private void serveFeedWith(String cells) {
+        String before = world.gateway().settlements();
+        serveFeed(before
+                + before.lines().count()
+                + ','
+                + cells.formatted(world.placement().orElseThrow().clusterName())
+                + '\n');
     }
 
     private void serveFeed(String feed) {
@@ -259,6 +336,21 @@ class AbsenceTest extends DoubtWorld {
 
         settleAsFailed("p:a:p:1");
         time.passMs(50_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    @Test
+    void norWhileThatPayoutCannotBeRead() {
+        time.passMs(100_000);
+        breach("\"search_lag_ms\": 2000000");
+        answer(request -> request.target().startsWith("/v1/operations/"), json(502, ""));
+        in(HIDDEN, this::payOut);
+
+        settleAsFailed("p:a:p:1");
+        time.passMs(700_000);
+        heal();
+        time.passMs(10_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");
     }
