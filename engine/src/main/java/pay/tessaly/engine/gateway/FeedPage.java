@@ -43,24 +43,27 @@ final class FeedPage implements Iterator<Row> {
     }
 
     /**
-     * The seq of the last row, if whole lines that are no rows follow it, and otherwise 0. They may be the rest of its last
-     * cell, or an error in place of further rows.
+     * The seq of the last row, if lines that are no rows follow it, and otherwise 0. They may be the rest of its last cell, or
+     * an error in place of further rows.
      */
-    static long seqBeforeLooseEnd(byte[] csv) {
-        int end = csv.length - 1;
-        if (end < 0 || csv[end] != '\n') {
-            return 0;
+    static long seqBeforeLooseEnd(byte[] csv, long afterSeq) {
+        long seq = afterSeq;
+        boolean isLoose = false;
+        for (String line : new String(csv, UTF_8).lines().toList()) {
+            Matcher row = ROW_START.matcher(line);
+            isLoose = !row.lookingAt() || Long.parseLong(row.group(1)) != seq + 1;
+            seq += isLoose ? 0 : 1;
         }
-        for (int start = end; start > 0; start--) {
-            if (csv[start - 1] == '\n') {
-                Matcher row = ROW_START.matcher(new String(csv, start, end - start, UTF_8));
-                if (row.lookingAt()) {
-                    return end == csv.length - 1 ? 0 : Long.parseLong(row.group(1));
-                }
-                end = start - 1;
-            }
+        return isLoose ? seq : 0;
+    }
+
+    /** Whether it is a header and nothing else. */
+    static boolean isEmpty(byte[] csv) {
+        try {
+            return !new FeedPage(csv, 0, 1).hasNext();
+        } catch (MalformedException _) {
+            return false;
         }
-        return 0;
     }
 
     private static Iterator<String[]> recordsOf(byte[] csv) {

@@ -1,7 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Iterator;
 import java.util.function.Consumer;
 import pay.tessaly.http.Headers;
@@ -14,16 +12,18 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
     @Override
     public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
         fetch(afterSeq, limit, failed, csv -> {
-            long lastSeq = FeedPage.seqBeforeLooseEnd(csv);
+            long lastSeq = FeedPage.seqBeforeLooseEnd(csv, afterSeq);
             if (lastSeq <= afterSeq || lastSeq >= afterSeq + limit) {
                 then.accept(new FeedPage(csv, afterSeq, limit));
                 return;
             }
             // If no row follows, the page lacks none, and is read as a full one.
-            fetch(lastSeq, 1, failed, next -> {
-                boolean isWhole = new String(next, UTF_8).strip().matches("\\W*seq[^\\n]*");
-                then.accept(new FeedPage(csv, afterSeq, isWhole ? (int) (lastSeq - afterSeq) : limit));
-            });
+            fetch(
+                    lastSeq,
+                    1,
+                    failed,
+                    next -> then.accept(
+                            new FeedPage(csv, afterSeq, FeedPage.isEmpty(next) ? (int) (lastSeq - afterSeq) : limit)));
         });
     }
 

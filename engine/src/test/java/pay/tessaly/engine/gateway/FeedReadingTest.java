@@ -140,9 +140,10 @@ class FeedReadingTest {
                 .containsExactly("a -5", "b -7", "c 0", "d 9");
     }
 
-    @Test
-    void aLineBreakInTheFeedsLastCellHoldsNoRowUp() {
-        String rows = "1,a,chargeback,r,op,USD,9,t\n2,b,fee,,,USD,7,card fees\nJanuary\n";
+    @ParameterizedTest
+    @ValueSource(strings = {"January\n", "January", "12, High Street\n", "1, High Street\r\n7, Low Road"})
+    void aLineBreakInTheFeedsLastCellHoldsNoRowUp(String rest) {
+        String rows = "1,a,chargeback,r,op,USD,9,t\n2,b,fee,,,USD,7,card fees\n" + rest;
         HttpGateway.Endpoint feed = (request, timeoutMs, then) -> answering(
                         HEADER + (request.target().contains("after=0") ? rows : ""))
                 .send(request, timeoutMs, then);
