@@ -137,7 +137,7 @@ public final class Payout extends OneStepSaga {
 
     /** When it ended, or last came back. */
     public long changedAtMs() {
-        return phase == Phase.RETURNED ? returnedAtMs : finishedAtMs;
+        return phase == Phase.RETURNED ? returnedAtMs : finishedAtMs();
     }
 
     private Entry entry(EntryKind kind, String operation) {

@@ -58,10 +58,11 @@ class WebhookDeliveryTest {
         sell("c");
         put("/v1/checkouts/c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
         put("/v1/sellers/s/payouts/p?wait=9", "{\"currency\": \"USD\", \"amount\": 5}");
+        put("/v1/sellers/s/payouts/too-much?wait=9", "{\"currency\": \"USD\", \"amount\": 9999}");
         time.passMs(3000);
 
         assertThat(taken)
-                .hasSize(3)
+                .hasSize(4)
                 .allSatisfy(event -> assertThat(event.get("timestamp")).isEqualTo(event.at("/data/finished_at")));
     }
 
