@@ -109,7 +109,10 @@ public final class Problem extends RuntimeException {
                         "not_shown",
                         "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
-            case OK, WOULD_FAIL -> throw new IllegalArgumentException("not a problem");
+            case WOULD_FAIL ->
+                unavailable(
+                        "the cluster was restored, and its books don't allow this yet; send it again once the lost sales are back");
+            case OK -> throw new IllegalArgumentException("not a problem");
         };
     }
 

@@ -10,8 +10,10 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -34,14 +36,19 @@ public final class TaxRoutes {
         Fields body = exchange.body(Set.of("currency", "amount"));
         String currency = body.currency("currency");
         long amount = body.amount("amount");
-        readCollected(
-                exchange,
-                currency,
-                collected -> Ledgers.write(
-                        exchange,
-                        Ledgers.home(exchange),
-                        new FinanceCommand.Remit(id, currency, amount, exchange.keyName(), collected),
-                        answer -> answer(exchange, answer)));
+        // A restored cluster may still lack the tax that the lost one remitted, so there a failure isn't saved.
+        boolean mayFail = RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE;
+        if (!mayFail) {
+            exchange.requireLevel(FeatureLevel.V0_4);
+        }
+        readCollected(exchange, currency, collected -> {
+            var asked = new FinanceCommand.Remit(id, currency, amount, exchange.keyName(), collected);
+            Ledgers.write(
+                    exchange,
+                    Ledgers.home(exchange),
+                    mayFail ? asked : new FinanceCommand.RemitIfHeld(asked),
+                    answer -> answer(exchange, answer));
+        });
     }
 
     private static void readCollected(Exchange exchange, String currency, Consumer<BigInteger> then) {

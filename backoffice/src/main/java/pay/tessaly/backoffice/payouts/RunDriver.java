@@ -8,6 +8,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -68,7 +69,10 @@ public final class RunDriver {
         if (asking) {
             return;
         }
-        if (finance.schedules().anyDue(reactor.loop().wallMs())) {
+        // Until a restored cluster is promoted, a schedule that was stopped after the backup is still being stopped
+        // again.
+        if (finance.schedules().anyDue(reactor.loop().wallMs())
+                && RecoveryStage.of(reactor.view().placement()) != RecoveryStage.STANDBY) {
             propose(new FinanceCommand.StartDueRuns());
         }
         if (!finance.runs().open().isEmpty() && reactor.loop().nowMs() >= pollDueMs) {

@@ -14,6 +14,7 @@ import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -82,6 +83,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             remote().call("DELETE", RESTORE);
             report.put("stage", "live");
         }
+        addOpenRuns(report.putArray("open_runs"));
         output.say(report, describe(report));
         return 0;
     }
@@ -93,6 +95,17 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             report.withArrayProperty("unsent").addAll(page.path("unsent").asArray());
         }
         return report.without("next");
+    }
+
+    private void addOpenRuns(ArrayNode ids) throws InterruptedException {
+        remote().pages(
+                        "/v1/payout-runs",
+                        Map.of(),
+                        page -> page.json()
+                                .path("runs")
+                                .valueStream()
+                                .filter(run -> run.path("status").asString().equals("running"))
+                                .forEach(run -> ids.add(run.path("id"))));
     }
 
     private JsonNode book() throws InterruptedException {
@@ -146,6 +159,10 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
     }
 
+    private static String joined(JsonNode ids) {
+        return ids.valueStream().map(JsonNode::asString).collect(Collectors.joining(" "));
+    }
+
     private String describe(JsonNode report) {
         boolean paused = report.path("stage").asString().equals("replaying");
         List<String> lines = new ArrayList<>();
@@ -156,10 +173,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
                     .formatted(
                             report.path("overstated_count").asInt(),
                             resume || finish ? "are on hold" : "will be held by --resume",
-                            report.path("overstated")
-                                    .valueStream()
-                                    .map(JsonNode::asString)
-                                    .collect(Collectors.joining(" "))));
+                            joined(report.path("overstated"))));
         }
         if (paused && report.path("unsent_count").asInt() > 0) {
             lines.add(
@@ -173,6 +187,10 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
                                     each.path("amount").asLong(),
                                     each.path("currency").asString())));
             lines.add("End those with --fail ID. To make the rest, add --send-unsent to --resume.");
+        }
+        if (paused && !report.path("open_runs").isEmpty()) {
+            lines.add("These payout runs pay once you resume, so cancel any that was canceled or isn't wanted: "
+                    + joined(report.path("open_runs")));
         }
         lines.add(paused ? """
                 New payments are still paused, since the gateway lists neither pending payouts nor requests that failed.

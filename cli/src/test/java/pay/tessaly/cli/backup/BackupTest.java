@@ -1,14 +1,10 @@
 package pay.tessaly.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.StubNode;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cluster.host.Disk;
 
@@ -37,22 +34,14 @@ class BackupTest {
 
     @Test
     void itMovesOnFromANodeThatDoesNotAnswer(@TempDir Path folder) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
+        try (StubNode node = new StubNode(exchange -> {
             if (exchange.getRequestHeaders().getFirst("Authorization").endsWith("second")) {
-                byte[] body = "{\"detail\": \"the second node's answer\"}".getBytes(UTF_8);
-                exchange.sendResponseHeaders(403, body.length);
-                exchange.getResponseBody().write(body);
+                StubNode.answer(exchange, 403, "{\"detail\": \"the second node's answer\"}");
             }
-            exchange.close();
-        });
-        server.start();
-        try {
-            URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        })) {
+            URI url = node.url();
             var backup = new Backup(List.of(new AdminClient(url, "first"), new AdminClient(url, "second")));
             assertThatThrownBy(() -> backup.into(folder)).hasMessage("the second node's answer");
-        } finally {
-            server.stop(0);
         }
     }
 }

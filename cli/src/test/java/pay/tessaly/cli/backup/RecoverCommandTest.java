@@ -3,50 +3,62 @@ package pay.tessaly.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cli.Main;
+import pay.tessaly.cli.StubNode;
 
 class RecoverCommandTest {
+    private static final String REPLAYING = "{\"stage\": \"replaying\", \"caught_up\": %s, \"unsent\": []}";
+
     @Test
     void nothingIsBookedUntilTheClusterHasCaughtUp() throws IOException, InterruptedException {
         AtomicInteger reads = new AtomicInteger();
         List<Boolean> caughtUpAtBooking = new CopyOnWriteArrayList<>();
-        HttpServer cluster = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        cluster.createContext("/", exchange -> {
+        recover(exchange -> {
             String path = exchange.getRequestURI().getPath();
             boolean isCaughtUp = reads.addAndGet(path.endsWith("/restore") ? 1 : 0) > 2;
             if (path.endsWith("/book")) {
                 caughtUpAtBooking.add(isCaughtUp);
             }
-            byte[] body = "{\"stage\": \"replaying\", \"caught_up\": %s, \"unsent\": []}"
-                    .formatted(isCaughtUp)
-                    .getBytes(UTF_8);
-            exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
+            StubNode.answer(exchange, 200, REPLAYING.formatted(isCaughtUp));
         });
-        cluster.start();
-        try {
-            String url = "--url=http://127.0.0.1:" + cluster.getAddress().getPort();
+
+        assertThat(caughtUpAtBooking).containsExactly(true);
+    }
+
+    @Test
+    void theRunsThatResumingWouldPayAreNamed() throws IOException, InterruptedException {
+        String runs = """
+                {"runs": [{"id": "open", "status": "running"}, {"id": "ended", "status": "canceling"}], "more": false}""";
+
+        String said = recover(exchange -> StubNode.answer(
+                exchange,
+                200,
+                exchange.getRequestURI().getPath().endsWith("/payout-runs") ? runs : REPLAYING.formatted(true)));
+
+        assertThat(said).containsPattern("payout runs .*: open\\R");
+    }
+
+    private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
+        try (StubNode node = new StubNode(cluster)) {
             String java = ProcessHandle.current().info().command().orElseThrow();
             var command = new ProcessBuilder(
-                    java, "-cp", System.getProperty("java.class.path"), Main.class.getName(), "recover", url);
+                    java,
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    Main.class.getName(),
+                    "recover",
+                    "--url=" + node.url());
             command.environment().put("TPAY_KEY", "key");
             Process recover = command.redirectErrorStream(true).start();
             String said = new String(recover.getInputStream().readAllBytes(), UTF_8);
             assertThat(recover.waitFor()).as(said).isZero();
-        } finally {
-            cluster.stop(0);
+            return said;
         }
-
-        assertThat(caughtUpAtBooking).containsExactly(true);
     }
 }

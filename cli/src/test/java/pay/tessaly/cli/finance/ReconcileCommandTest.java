@@ -1,19 +1,15 @@
 package pay.tessaly.cli.finance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cli.StubNode;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.settlement.Amounts;
 import pay.tessaly.cli.settlement.SettlementFile;
@@ -33,26 +29,15 @@ class ReconcileCommandTest {
     void aMuchOlderSecondPostingIsADifference(String olderOperation, int differences, @TempDir Path folder)
             throws IOException, InterruptedException {
         Path file = Files.writeString(folder.resolve("march.csv"), "id,type,currency,amount\nop_1,capture,USD,100\n");
-        HttpServer cluster = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        cluster.createContext("/", exchange -> {
-            byte[] body =
-                    page(exchange.getRequestURI().getQuery(), olderOperation).getBytes(UTF_8);
-            exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
-        cluster.start();
-        try (Spool spool = new Spool(0)) {
-            URI url = URI.create("http://127.0.0.1:" + cluster.getAddress().getPort());
+        try (StubNode node = new StubNode(exchange -> StubNode.answer(
+                        exchange, 200, page(exchange.getRequestURI().getQuery(), olderOperation)));
+                Spool spool = new Spool(0)) {
             SettlementFile.read(file, Amounts.UNSTATED, spool::add);
             ReconcileCommand command = CommandLine.populateCommand(new ReconcileCommand(), "--from", "2027-03-01");
 
-            assertThat(command.compare(spool, new Remote(new Connection(List.of(url), "key", Retries.DEFAULT)))
+            assertThat(command.compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
                             .path("differences"))
                     .hasSize(differences);
-        } finally {
-            cluster.stop(0);
         }
     }
 

@@ -46,7 +46,8 @@ public final class Finance implements Encodable {
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
         return switch (command) {
             case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs);
-            case FinanceCommand.Remit remit -> remittances.remit(remit, nowMs);
+            case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs);
+            case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) -> remittances.remit(remit, false, nowMs);
             case FinanceCommand.PlaceHold place -> holds.place(place, nowMs);
             case FinanceCommand.ReleaseHold(String seller, String id) -> holds.release(seller, id);
             case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);

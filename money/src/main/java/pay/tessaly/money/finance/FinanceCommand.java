@@ -7,6 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.saga.Verdict;
 
 /** Everything that can change {@link Finance}. Each may arrive twice, or late. */
 public sealed interface FinanceCommand extends Encodable {
@@ -14,7 +15,18 @@ public sealed interface FinanceCommand extends Encodable {
 
     /** @param collected as {@link Remittances#collected} gives it */
     record Remit(String id, String currency, long amount, String keyName, BigInteger collected)
-            implements FinanceCommand {}
+            implements FinanceCommand {
+        private void writeTerms(Encoder out) {
+            out.text(id).text(currency).number(amount).text(keyName).bytes(collected.toByteArray());
+        }
+
+        private static Remit readTerms(Decoder in) {
+            return new Remit(in.text(), in.text(), in.number(), in.text(), in.bigInteger());
+        }
+    }
+
+    /** The same request, except that a failure isn't saved, and is answered with {@link Verdict#WOULD_FAIL}. Since V0_4. */
+    record RemitIfHeld(Remit asked) implements FinanceCommand {}
 
     record PlaceHold(String seller, String id, String reason, String keyName) implements FinanceCommand {}
 
@@ -51,13 +63,8 @@ public sealed interface FinanceCommand extends Encodable {
     default void write(Encoder out) {
         switch (this) {
             case Adjust(Entry entry) -> entry.write(out.number(0));
-            case Remit(String id, String currency, long amount, String keyName, BigInteger collected) ->
-                out.number(1)
-                        .text(id)
-                        .text(currency)
-                        .number(amount)
-                        .text(keyName)
-                        .bytes(collected.toByteArray());
+            case Remit remit -> remit.writeTerms(out.number(1));
+            case RemitIfHeld(Remit asked) -> asked.writeTerms(out.number(16));
             case PlaceHold(String seller, String id, String reason, String keyName) ->
                 out.number(2).text(seller).text(id).text(reason).text(keyName);
             case ReleaseHold(String seller, String id) ->
@@ -89,7 +96,7 @@ public sealed interface FinanceCommand extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Adjust(Entry.read(in));
-            case 1 -> new Remit(in.text(), in.text(), in.number(), in.text(), in.bigInteger());
+            case 1 -> Remit.readTerms(in);
             case 2 -> new PlaceHold(in.text(), in.text(), in.text(), in.text());
             case 3 -> new ReleaseHold(in.text(), in.text());
             case 4 -> new CopyHold(Hold.read(in));
@@ -103,6 +110,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 12 -> new StopSchedule(in.text());
             case 13 -> new StartDueRuns();
             case 14 -> new Delivered(in.number());
+            case 16 -> new RemitIfHeld(Remit.readTerms(in));
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

@@ -43,7 +43,7 @@ public final class Remittances {
         return filed.find(id);
     }
 
-    Reply remit(FinanceCommand.Remit asked, long nowMs) {
+    Reply remit(FinanceCommand.Remit asked, boolean mayFail, long nowMs) {
         Remittance known = filed.find(asked.id());
         if (known != null) {
             return known.currency().equals(asked.currency()) && known.amount() == asked.amount()
@@ -58,6 +58,8 @@ public final class Remittances {
             Split amount = Split.whole(asked.amount());
             position = journal.post(
                     new Entry(EntryKind.TAX_REMITTED, "", asked.currency(), amount, "", asked.id(), ""), nowMs);
+        } else if (!mayFail) {
+            return Verdict.WOULD_FAIL;
         }
         var remittance = new Remittance(asked.id(), asked.currency(), asked.amount(), asked.keyName(), nowMs, position);
         filed.add(asked.id(), remittance);

@@ -103,10 +103,18 @@ final class Shop {
     }
 
     void restoreAndPromote() {
+        restore();
+        steps.promote();
+    }
+
+    void restore() {
         world.machines().forEach(Machine::kill);
         world.time().passMs(1000);
         world.gateway().intercept(_ -> null);
         world.gateway().setWeather(Weather.INSTANT);
-        steps.startAndPromote(requireNonNull(copy), requireNonNull(backup));
+        steps.start(
+                requireNonNull(copy).manifest(),
+                requireNonNull(backup),
+                copy.manifest().placement());
     }
 }
