@@ -157,6 +157,11 @@ public final class Consensus {
         replication.confirm(task);
     }
 
+    /** Like {@link #confirm}, but sends nothing, since an entry is about to go out. */
+    public void confirmByNextAppends(Runnable task) {
+        replication.confirmByNextAppends(task);
+    }
+
     /** Runs the task once a majority has renewed this leader's lease, or never. It waits for no disk, and needs V0_4. */
     public void renew(Runnable task) {
         renewals.add(task);

@@ -67,8 +67,12 @@ final class Replication {
         }
     }
 
-    void confirm(Runnable task) {
+    void confirmByNextAppends(Runnable task) {
         confirmations.add(() -> member.guarded(task));
+    }
+
+    void confirm(Runnable task) {
+        confirmByNextAppends(task);
         for (int follower = 0; follower < member.replicas(); follower++) {
             appendAfter(log.last(), List.of(), follower);
         }

@@ -9,9 +9,6 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
  * restart the peer that takes them has only just started. Any thread may use it.
  */
 public final class Departure {
-    /** A peer that is dead when a node is asked to stop is out by then. */
-    public static final long RELEASED_WITHIN_MS = RollCall.SILENT_MS + 2000;
-
     static final long GAP_MS = 2500;
     /** State machine managers commonly kill a process 30 s after they asked it to stop. */
     static final long MAX_PACED_MS = 18_000;

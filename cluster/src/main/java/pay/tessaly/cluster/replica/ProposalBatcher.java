@@ -242,6 +242,10 @@ final class ProposalBatcher implements Leader {
             consensus.confirm(() -> guard.execute(() -> finish(confirming)));
         } else {
             committing.add(round);
+            if (mayOverlap() && !round.reads.isEmpty()) {
+                // The commit also waits for this node's disk, which the reads don't need.
+                consensus.confirmByNextAppends(() -> guard.execute(() -> serveReads(round)));
+            }
             consensus.replicate(batch.seal(loop.wallMs()), mayOverlap());
         }
         if (!batches.isEmpty()) {
@@ -276,7 +280,16 @@ final class ProposalBatcher implements Leader {
         renewLease(round);
         pacer.onFinished(round.sentMs, loop.nowMs());
         sendSoon();
-        for (Read read : round.reads) {
+        serveReads(round);
+    }
+
+    private void serveReads(Round round) {
+        if (ended || round.reads.isEmpty()) {
+            return;
+        }
+        List<Read> due = List.copyOf(round.reads);
+        round.reads.clear();
+        for (Read read : due) {
             try {
                 leaderRole.read(read.query, read.reply);
             } catch (MalformedException wrong) {

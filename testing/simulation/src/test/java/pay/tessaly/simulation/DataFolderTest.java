@@ -113,7 +113,7 @@ class DataFolderTest {
         }
         assertThat(pages)
                 .filteredOn(page -> page.path("complete").asBoolean())
-                .isNotEmpty()
+                .contains(pages.getLast())
                 .allSatisfy(page -> assertThat(page.path("checkouts")).hasSize(COMPLETED + OPEN + 2));
         String capture = world.client()
                 .get("/v1/checkouts/done-7/timeline")

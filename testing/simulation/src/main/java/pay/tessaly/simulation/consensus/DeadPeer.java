@@ -5,8 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import pay.tessaly.cluster.Node;
-import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -49,14 +47,13 @@ public final class DeadPeer implements Scenario {
     /** Plays the whole outage, while the traffic of other scenarios goes on. */
     public static DeadPeer play(World world) {
         DeadPeer outage = new DeadPeer(world);
-        world.time().passMs(world.time().between(100, 3000));
-        List<Runnable> outages = List.of(
+        OutageSteps.playAny(
+                world.time(),
                 outage::restartAfterAMinute,
                 outage::plannedStop,
                 outage::secondCrash,
                 outage::twoOfThreeReturn,
                 outage::survivorDiesWhileAPeerIsOut);
-        world.time().any(outages).run();
         return outage;
     }
 
@@ -84,13 +81,9 @@ public final class DeadPeer implements Scenario {
 
     private void plannedStop() {
         dead.cutPower();
+        long diedMs = time.nowMs();
         time.passMs(time.between(1, 10_000));
-        Node stopping = restarted.node();
-        Violation.unless(
-                time.passUntil(stopping::leave, Departure.RELEASED_WITHIN_MS),
-                "the node wasn't ready to stop: %s",
-                world);
-        restarted.kill();
+        OutageSteps.stopBesideDead(world, restarted, diedMs + OutageSteps.OUT_AFTER_DEATH_MS);
         restarted.start();
         expectService("planned stops");
     }
@@ -180,12 +173,7 @@ public final class DeadPeer implements Scenario {
     }
 
     private void expectService(String after) {
-        Violation.unless(
-                time.passUntil(() -> Leaders.lacking(world).isEmpty(), SERVING_MS),
-                "no service after one of the %s: %s",
-                after,
-                world);
-        time.count(after, 1);
+        OutageSteps.expectService(world, after, SERVING_MS);
     }
 
     @Override

@@ -4,11 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.cluster.Node;
-import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
-import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
@@ -44,14 +42,13 @@ public final class OneFailing implements Scenario {
     /** Plays the whole outage, while the traffic of other scenarios goes on. */
     public static OneFailing play(World world) {
         OneFailing outage = new OneFailing(world);
-        world.time().passMs(world.time().between(100, 3000));
-        List<Runnable> outages = List.of(
+        OutageSteps.playAny(
+                world.time(),
                 outage::badLinksThenACrash,
                 outage::returnOverOneLink,
                 outage::stopBesideSlowDisks,
                 outage::stopBesidePausedNodes,
                 outage::restartBesideHungDisks);
-        world.time().any(outages).run();
         return outage;
     }
 
@@ -120,19 +117,14 @@ public final class OneFailing implements Scenario {
 
     private void stop() {
         Node stopping = failing.node();
-        time.passUntil(stopping::leave, Departure.RELEASED_WITHIN_MS);
+        time.passUntil(stopping::leave, OutageSteps.OUT_AFTER_DEATH_MS);
         failing.kill();
     }
 
     /** A lease from before the fault has run out after a second. */
     private void expectService(String after) {
         time.passMs(1000);
-        Violation.unless(
-                time.passUntil(() -> Leaders.lacking(world).isEmpty(), SERVING_MS),
-                "no service after one of the %s: %s",
-                after,
-                world);
-        time.count(after, 1);
+        OutageSteps.expectService(world, after, SERVING_MS);
     }
 
     @Override

@@ -12,7 +12,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Writes and reads reach one busy shard through a follower, with 30 ms between nodes. Each may take two round trips and a
- * little more: one for the forward and one for its own round, and none for the rounds before. A round lasts as long as the
+ * little more: one for the forward and one for its own round, and none for the rounds before. A write's round lasts as long as the
  * leader's own sync, if that is longer.
  */
 public final class RoundTrips implements Scenario {
@@ -27,13 +27,13 @@ public final class RoundTrips implements Scenario {
     private final Timeline time;
     private final List<Reply> writes = new ArrayList<>();
     private final List<Reply> reads = new ArrayList<>();
-    private final long limitUs;
+    private final long writeLimitUs;
     private int sent;
 
     /** @param leaderDiskMs how much longer each write of the leader's log takes */
     public RoundTrips(World world, long leaderDiskMs) {
         time = world.time();
-        limitUs = LIMIT_US + 1000 * Math.max(0, leaderDiskMs - 2 * ONE_WAY_MS);
+        writeLimitUs = LIMIT_US + 1000 * Math.max(0, leaderDiskMs - 2 * ONE_WAY_MS);
         world.wires().keepOrder();
         world.machines().forEach(machine -> machine.disk().setSyncUs(1000));
         moveApart(world, ONE_WAY_MS);
@@ -69,8 +69,10 @@ public final class RoundTrips implements Scenario {
     public void inspect() {
         writes.forEach(reply -> Violation.unless(reply.isSuccess(), "a write failed: %s", reply));
         reads.forEach(reply -> Violation.unless(reply.status() == 404, "a read failed: %s", reply));
-        long slowestUs = Math.max(p99Us("write", writes), p99Us("read", reads));
-        Violation.unless(slowestUs <= limitUs, "calls took %d us at p99", slowestUs);
+        long writeUs = p99Us("write", writes);
+        long readUs = p99Us("read", reads);
+        Violation.unless(writeUs <= writeLimitUs, "writes took %d us at p99", writeUs);
+        Violation.unless(readUs <= LIMIT_US, "reads took %d us at p99", readUs);
     }
 
     private long p99Us(String kind, List<Reply> replies) {

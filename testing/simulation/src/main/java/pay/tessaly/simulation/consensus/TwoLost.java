@@ -2,9 +2,7 @@ package pay.tessaly.simulation.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.ReplicaStatus;
-import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.simulation.scale.Rest;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -52,8 +50,8 @@ public final class TwoLost implements Scenario {
     /** Plays the whole outage, while the traffic of other scenarios goes on. */
     public static TwoLost play(World world) {
         TwoLost outage = new TwoLost(world);
-        world.time().passMs(world.time().between(100, 3000));
-        List<Runnable> outages = List.of(
+        OutageSteps.playAny(
+                world.time(),
                 outage::bothAreReplaced,
                 outage::bothDieInAMove,
                 outage::bothLoseTheirDisks,
@@ -61,7 +59,6 @@ public final class TwoLost implements Scenario {
                 outage::thirdRestartsLater,
                 outage::thirdStops,
                 outage::thirdCrashesAtOnce);
-        world.time().any(outages).run();
         return outage;
     }
 
@@ -139,13 +136,9 @@ public final class TwoLost implements Scenario {
 
     private void thirdStops() {
         List.of(first, second).forEach(Machine::cutPower);
+        long diedMs = time.nowMs();
         expectService("pairs that crashed");
-        Node stopping = third.node();
-        Violation.unless(
-                time.passUntil(stopping::leave, Departure.RELEASED_WITHIN_MS),
-                "the node wasn't ready to stop: %s",
-                world);
-        third.kill();
+        OutageSteps.stopBesideDead(world, third, diedMs + OutageSteps.BOTH_OUT_AFTER_DEATH_MS);
         third.start();
         expectService("planned stops beside two dead nodes");
     }
@@ -177,12 +170,7 @@ public final class TwoLost implements Scenario {
     /** A lease from before the fault has run out after a second. */
     private void expectService(String after) {
         time.passMs(1000);
-        Violation.unless(
-                time.passUntil(() -> Leaders.lacking(world).isEmpty(), SERVING_MS - 1000),
-                "no service after one of the %s: %s",
-                after,
-                world);
-        time.count(after, 1);
+        OutageSteps.expectService(world, after, SERVING_MS - 1000);
     }
 
     @Override

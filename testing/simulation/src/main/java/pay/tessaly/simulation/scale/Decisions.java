@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -61,7 +62,7 @@ public final class Decisions implements Scenario {
                 .map(machine -> begin(absence, machine, away))
                 .toList();
         time.passMs(time.between(10, 8000));
-        Reply reply = world.client().await("DELETE", "/v1/keys/leaked", "");
+        Reply reply = world.client().await(anyAndThenNoneOf(away), "DELETE", "/v1/keys/leaked", "");
         Violation.unless(reply.isSuccess(), "the key wasn't revoked: %s", reply);
         revokedUs = time.nowUs();
 
@@ -73,6 +74,16 @@ public final class Decisions implements Scenario {
         if (world.machines().size() >= 6 && time.chance(0.5)) {
             loseTheDirectory();
         }
+    }
+
+    /** Each call to a frozen node takes the client's whole timeout, so a few unlucky draws would use up its minute. */
+    private Supplier<Machine> anyAndThenNoneOf(Set<Machine> away) {
+        List<Machine> choices = new ArrayList<>(world.machines());
+        return () -> {
+            Machine drawn = time.any(choices);
+            choices.removeAll(away);
+            return drawn;
+        };
     }
 
     private String createKey(String name) {

@@ -110,11 +110,9 @@ public final class UnfitNodes implements Scenario {
         world.client().call("GET", "/v1/cluster", "", reply -> {
             for (JsonNode node : reply.body().path("nodes")) {
                 boolean isVictim = node.path("name").asString().equals(victim.name());
-                // With tiny log segments, a few writes in a row may truly be slow for a moment, which impairs no node.
                 List<String> failing = node.path("failing_checks")
                         .valueStream()
                         .map(each -> each.path("check").asString())
-                        .filter(name -> !name.equals("slow_disk"))
                         .toList();
                 Violation.unless(
                         node.path("impaired").asBoolean(false) == isVictim

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import tools.jackson.databind.JsonNode;
@@ -63,9 +64,13 @@ public final class Client {
 
     /** Sends the call again until its answer is definite. */
     public void insist(String method, String target, String json, Consumer<Reply> then) {
-        call(method, target, json, reply -> {
+        insist(world::anyMachine, method, target, json, then);
+    }
+
+    private void insist(Supplier<Machine> machines, String method, String target, String json, Consumer<Reply> then) {
+        call(machines.get(), method, target, json, reply -> {
             if (reply.isRetriable()) {
-                time.afterMs(time.between(100, 1500), () -> insist(method, target, json, then));
+                time.afterMs(time.between(100, 1500), () -> insist(machines, method, target, json, then));
             } else {
                 then.accept(reply);
             }
@@ -74,8 +79,13 @@ public final class Client {
 
     /** Like {@link #insist}, but lets time pass until the answer is there. It is not for use inside an event. */
     public Reply await(String method, String target, String json) {
+        return await(world::anyMachine, method, target, json);
+    }
+
+    /** @param machines gives the one for each attempt */
+    public Reply await(Supplier<Machine> machines, String method, String target, String json) {
         List<Reply> replies = new ArrayList<>();
-        insist(method, target, json, replies::add);
+        insist(machines, method, target, json, replies::add);
         Violation.unless(
                 time.passUntil(() -> !replies.isEmpty(), PATIENCE_MS),
                 "%s %s got no answer in a minute",

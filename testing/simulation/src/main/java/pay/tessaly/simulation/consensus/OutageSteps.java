@@ -1,0 +1,45 @@
+package pay.tessaly.simulation.consensus;
+
+import java.util.List;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** What the scenarios of outages share. */
+final class OutageSteps {
+    /** From a node's death until it is out of the quorums, and holds up no peer's stop. */
+    static final long OUT_AFTER_DEATH_MS = 13_000;
+
+    /** The same for two that die together, since a shard takes them out one after the other. */
+    static final long BOTH_OUT_AFTER_DEATH_MS = 14_000;
+
+    /** What a stop may take that waits for no such node. */
+    private static final long STOPPING_MS = 5000;
+
+    private OutageSteps() {}
+
+    /** Plays one of them to its end, while the traffic of other scenarios goes on. */
+    static void playAny(Timeline time, Runnable... outages) {
+        time.passMs(time.between(100, 3000));
+        time.any(List.of(outages)).run();
+    }
+
+    /** Asks a node to stop, and ends it once it is ready to, which must be by the time that the dead are to be out. */
+    static void stopBesideDead(World world, Machine machine, long outAtMs) {
+        Node stopping = machine.node();
+        long limitMs = Math.max(STOPPING_MS, outAtMs - world.time().nowMs());
+        Violation.unless(world.time().passUntil(stopping::leave, limitMs), "the node wasn't ready to stop: %s", world);
+        machine.kill();
+    }
+
+    static void expectService(World world, String after, long withinMs) {
+        Violation.unless(
+                world.time().passUntil(() -> Leaders.lacking(world).isEmpty(), withinMs),
+                "no service after one of the %s: %s",
+                after,
+                world);
+        world.time().count(after, 1);
+    }
+}
