@@ -30,7 +30,10 @@ final class PeerLink {
         FLOOR,
         /** See {@link RollCall}. Since V0_4, like its answer. */
         ROLL_CALL,
-        PRESENT;
+        PRESENT,
+        /** See {@link LogSplicer}. Since V0_4, like its answer. */
+        WANTS_STRANDED,
+        STRANDED;
 
         static final List<Kind> ALL = List.of(values());
     }

@@ -147,9 +147,9 @@ final class RestartRule {
         return !hasReachedFloor() && (!hasPast || !isLossCovered());
     }
 
-    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
+    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. So too once it is mended. */
     private boolean isLossCovered() {
-        return log.lost().equals(LogPosition.EMPTY)
+        return !log.syncedEnd().last().isBefore(log.lost())
                 || (hasEnoughReports()
                         && reports.values().stream().anyMatch(report -> !report.last.isBefore(log.lost())));
     }

@@ -53,6 +53,7 @@ final class Voter implements Consensus.Owner {
     private final FloorOffers offers;
     private final Halt halt;
     private final ForkWatch forks;
+    private final LogSplicer splicer;
     private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
@@ -83,6 +84,7 @@ final class Voter implements Consensus.Owner {
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
+        splicer = new LogSplicer(log, peers, shardId);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
         mayStopUntilMs = ledMs;
@@ -168,6 +170,9 @@ final class Voter implements Consensus.Owner {
         }
         if (reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
             roll.tick(this::misses);
+            if (maySplice()) {
+                splicer.tick();
+            }
         }
         if (shared.departure().hasBegun()) {
             prepareToStop();
@@ -176,9 +181,17 @@ final class Voter implements Consensus.Owner {
             batcher.tick();
             considerMarking(batcher, consensus);
             considerHandingOver(batcher, consensus);
+            if (needsShortDisk()) {
+                reactor.view().shortDisks().announce(shardId);
+            }
         } else if (shared.departure().hasBegun() && replicaId == shard().preferred()) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
+    }
+
+    /** A halted replica has never joined its group in this run. While a copy is being saved, it has no state machine. */
+    private boolean maySplice() {
+        return rule.isHalted() && stateMachine != null;
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -261,6 +274,12 @@ final class Voter implements Consensus.Owner {
                 rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
             case PRESENT -> roll.onAnswer(from, RollCall.Answer.read(message));
+            case WANTS_STRANDED -> splicer.onWanted(from, LogPosition.read(message));
+            case STRANDED -> {
+                if (maySplice()) {
+                    splicer.onOffered(message);
+                }
+            }
         }
     }
 
@@ -403,11 +422,13 @@ final class Voter implements Consensus.Owner {
     }
 
     private boolean lacksRoom() {
-        return shared.storage().isNearlyFull()
-                || reactor.view()
-                        .shortDisks()
-                        .areNeededBy(
-                                shard(), log.mark()::excludes, reactor.loop().nowMs());
+        return shared.storage().isNearlyFull() || needsShortDisk();
+    }
+
+    private boolean needsShortDisk() {
+        return reactor.view()
+                .shortDisks()
+                .areNeededBy(shard(), log.mark()::excludes, reactor.loop().nowMs());
     }
 
     private Shard shard() {

@@ -77,6 +77,11 @@ final class LogReplay implements LogReader.Listener {
         byShard.values().forEach(replica -> replica.unsure |= to > Math.max(replica.from, summary.end()));
     }
 
+    /** Neither the log nor its summary is there. Only a checkpoint from a backup is older than the log. */
+    void onNoLog() {
+        byShard.values().forEach(replica -> replica.unsure |= replica.from > 0);
+    }
+
     private void takeSummary(int shard, Replayed replica) {
         LogSummary.Tail tail = summary.tails().get(shard);
         if (tail != null && !replica.hasSummary) {

@@ -1,6 +1,8 @@
 package pay.tessaly.cluster.store;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +22,7 @@ final class Recovery {
     private final LogReplay replay;
     private final Map<Integer, CheckpointFile> checkpoints = new TreeMap<>();
     private final Map<Integer, LogState> emptied = new TreeMap<>();
+    private final List<Integer> unfinished = new ArrayList<>();
 
     Recovery(Disk disk, String node, Collection<Integer> shards, @Nullable LogSummary summary, DamageCounts counts) {
         this.disk = disk;
@@ -27,13 +30,23 @@ final class Recovery {
         replay = new LogReplay(summary);
         for (int shard : shards) {
             CheckpointFile saved = CheckpointFile.read(disk, shard, node);
-            if (saved == null) {
+            if (saved == null && isUnfinished(shard, summary)) {
+                unfinished.add(shard);
+            } else if (saved == null) {
                 emptied.put(shard, replay.addEmpty(shard));
             } else {
                 checkpoints.put(shard, saved);
                 replay.add(shard, saved.checkpoint());
             }
         }
+        if (summary == null && Segments.list(disk).isEmpty()) {
+            replay.onNoLog();
+        }
+    }
+
+    /** A new replica gets its folder before its first checkpoint, and logs nothing until it has that. */
+    private boolean isUnfinished(int shard, @Nullable LogSummary summary) {
+        return summary != null && !summary.tails().containsKey(shard) && disk.read(Storage.checkpointOf(shard)) == null;
     }
 
     /** The clusters that the checkpoints say they belong to. */
@@ -85,6 +98,7 @@ final class Recovery {
             log.unapplied.clear();
             all.put(shard, new Recovered(null, log, DamageCounts.Part.CHECKPOINT, false));
         });
+        unfinished.forEach(shard -> all.put(shard, Recovered.nothing()));
         all.values().stream().map(Recovered::loss).filter(Objects::nonNull).forEach(counts::countFound);
         return all;
     }

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.store;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 
@@ -73,6 +74,7 @@ public final class ShardLog {
     }
 
     public void markFilled(int assignment) {
+        state.stranded.clear();
         if (assignment != state.filledAssignment) {
             state.filledAssignment = assignment;
             writeFilled();
@@ -99,6 +101,11 @@ public final class ShardLog {
      */
     public LogPosition lost() {
         return state.lost;
+    }
+
+    /** The entry that follows this one, if it was found behind a hole. */
+    public @Nullable LogItem strandedAfter(LogPosition previous) {
+        return state.stranded.get(previous);
     }
 
     boolean hasLost() {

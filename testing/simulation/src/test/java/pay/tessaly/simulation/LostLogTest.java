@@ -1,0 +1,156 @@
+package pay.tessaly.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Most of a shard's logs have holes, or are gone. It goes on if every entry is left somewhere, and halts if not. */
+class LostLogTest {
+    private static final String SALE = "/v1/checkouts/sale";
+    private static final int SALES = 40;
+
+    /** What a few checkouts write to the log. */
+    private static final int HOLE_BYTES = 1500;
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20));
+
+    @BeforeEach
+    void sellAndCutPower() {
+        world.found();
+        for (int number = 0; number < SALES; number++) {
+            world.client().await("PUT", SALE + number + "?wait=9", Probe.CHECKOUT);
+        }
+        time.passMs(3000);
+        world.machines().forEach(Machine::cutPower);
+    }
+
+    @Test
+    void logsWithHolesInDifferentPlacesRepairEachOther() {
+        IntStream.range(0, 3).forEach(node -> punch(node, node + 1));
+
+        assertAllIsBack();
+        world.machines().forEach(Machine::cutPower);
+        assertAllIsBack();
+    }
+
+    @Test
+    void twoLogsWithHolesRepairAnEmptyDiskToo() {
+        punch(0, 1);
+        punch(1, 3);
+        machine(2).wipe();
+
+        assertAllIsBack();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 150, 250, 350, 500, 800, 1300})
+    void aPowerCutInTheRepairLosesNothing(int afterMs) {
+        IntStream.range(0, 3).forEach(node -> punch(node, node + 1));
+        world.machines().forEach(Machine::start);
+        time.passMs(afterMs);
+        world.machines().forEach(Machine::cutPower);
+
+        assertAllIsBack();
+    }
+
+    @Test
+    void entriesThatNoLogHasHaltTheShard() {
+        IntStream.range(0, 3).forEach(node -> punch(node, 2));
+
+        assertHalts();
+    }
+
+    @Test
+    void twoFoldersWithoutTheirLogsDoNotPassForOldDisks() {
+        world.machines().forEach(Machine::start);
+        sellUntilAllHaveCheckpoints();
+        world.machines().forEach(Machine::cutPower);
+        removeLog(machine(0));
+        removeLog(machine(1));
+
+        assertHalts();
+        world.machines().forEach(Machine::cutPower);
+        assertHalts();
+    }
+
+    @Test
+    void oneFolderWithoutItsLogIsRepaired() {
+        removeLog(machine(0));
+
+        assertAllIsBack();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 10, 14, 18, 22, 26, 30})
+    void aReplicaThatWasBeingMadeIsNotDamaged(int diskSteps) {
+        Machine empty = machine(0);
+        empty.wipe();
+        empty.disk().cutPowerAtStep(diskSteps);
+        world.machines().forEach(Machine::start);
+        time.passUntil(() -> !empty.isUp(), 10_000);
+
+        assertAllIsBack();
+        assertThat(empty.node().damage().found(DamageCounts.Part.CHECKPOINT)).isZero();
+    }
+
+    /** Each start begins a log file, and every replica saves a checkpoint within 14 of them. */
+    private void sellUntilAllHaveCheckpoints() {
+        for (int start = 0; start < 16; start++) {
+            world.client().await("PUT", SALE + "-later" + start + "?wait=9", Probe.CHECKOUT);
+            world.machines().forEach(Machine::kill);
+            world.machines().forEach(Machine::start);
+            time.passUntil(world::isReady, 60_000);
+        }
+    }
+
+    private Machine machine(int node) {
+        return world.machines().get(node);
+    }
+
+    private static void removeLog(Machine machine) {
+        List.of("log", "log-summary").forEach(machine.disk()::delete);
+    }
+
+    /** Zeroes a stretch so many quarters into the node's last log file. */
+    private void punch(int node, long quarters) {
+        Machine machine = machine(node);
+        String file = "log/" + machine.disk().list("log").getLast();
+        byte[] log = requireNonNull(machine.disk().read(file));
+        int used = log.length;
+        while (log[used - 1] == 0) {
+            used--;
+        }
+        machine.disk().damage(file, used * quarters / 4, new byte[HOLE_BYTES]);
+    }
+
+    private void assertAllIsBack() {
+        world.machines().forEach(Machine::start);
+        assertThat(time.passUntil(world::isReady, 60_000)).as("%s", world).isTrue();
+        assertThat(IntStream.range(0, SALES).mapToObj(number -> world.client().await("GET", SALE + number, "")))
+                .allMatch(reply -> reply.text("status").equals("completed"));
+        assertThat(world.client().get("/v1/intake").path("payouts").asString()).isEqualTo("open");
+    }
+
+    private void assertHalts() {
+        world.machines().forEach(Machine::start);
+        time.passMs(30_000);
+        assertThat(world.machines())
+                .allMatch(machine ->
+                        requireNonNull(machine.node().view().replicas().get(1)).state() == ReplicaStatus.State.HALTED);
+    }
+}
