@@ -12,4 +12,7 @@
 
 **Test.** `BadCommandTest`.
 
-**Still open: the shard itself stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen. `BadCommandTest.theShardGoesOn` is expected to fail.
+**Still open: the shard itself stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
+
+We worked through a skip that all the replicas agree on, each going back to its checkpoint first. It is unsound. In one history no build ever read the command. In another the leader applied it and answered, all lost power before they wrote again, and they start on a build that misreads it.
+The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. No code was written for this. `BadCommandTest.theShardGoesOn` is expected to fail.

@@ -12,4 +12,6 @@
 
 **Test.** `ClusterClockTest`, and the suite `wrong-clocks` with its planted bugs. At first the directory didn't wait at all, and `node-health` caught it leading with an unchecked clock.
 
+**Later.** A node that restarted beside peers which were guessing waited the whole 60 s again, and its shards with it. A peer now says that it guesses, from the level of 0.4 on, and the wait is then 4 s. The guess itself is still not passed on. `StartingTest` shows it.
+
 **What is left.** A minority that starts alone, and whose clocks are all wrong, goes by them after 60 s. It must start some time, or the dead could never be replaced. In a cluster of 15 or more, a starting node whose whole sample is starting too, and shares its error, believes it until a peer with the right time is heard.

@@ -12,4 +12,4 @@
 
 **Test.** `ClusterClockTest`, and the suite `wrong-clocks` with the planted bug `short-jump-followed`. The first rule for suspended machines undid every step backwards, which the unit test showed.
 
-**Still open: a jump that lasts for over 60 s.** No fix is possible from inside. Take a cluster that started with its clocks a month behind and is corrected, and one that started right and jumps a month ahead. Every node reads the same from every clock in both, and only the first should follow. Any wait only moves the line. `ClusterClockTest.aLongJumpOfMostClocksIsNeverSeen` is expected to fail.
+**Still open: a jump that lasts for over 60 s.** No fix is possible from inside. Take a cluster that started with its clocks a month behind and is corrected, and one that started right and jumps a month ahead. Every node reads the same from every clock in both, and only the first should follow. Any wait only moves the line. Never following a step forwards is worse: after every machine was suspended, the cluster would take idempotency keys for younger than they are. `ClusterClockTest.aLongJumpOfMostClocksIsNeverSeen` is expected to fail.

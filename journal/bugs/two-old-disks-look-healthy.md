@@ -13,7 +13,7 @@
 - A replica that is told that it is out compares its lineage with the leader's (`ForkWatch`). If the others have gone on from older data, it logs that writes are lost and sets its copy aside, where it used to rejoin with another history.
 
 **What has no fix.** Let X be silent. In one history A and B stop at noon with X out, and start again. In another they ran on with X, and are both put back to noon. Their disks and all their messages are the same
-in both, so a rule that serves in the first loses writes in the second. A rule that waits in both would stop every restart beside a dead node. With `start-without` one old copy is enough, for [the same reason](majority-waits-for-operator.md).
+in both, so a rule that serves in the first loses writes in the second. A rule that waits in both would believe only a running replica's word that X is out. Every blackout beside a dead node would then need an operator, though `dead-peer` demands that it doesn't, and `start-without` would lose the same writes. With `start-without` one old copy is enough, for [the same reason](majority-waits-for-operator.md).
 Only something outside the folders that can't go back, such as a counter in hardware, could tell them apart.
 
 **Cost.** A restart beside a node that is out takes 1 s longer. If a node with the wrong history has been serving and all the others restart, they wait until it is stopped and they are restarted. One more flag between nodes, from the level of 0.4 on.

@@ -9,7 +9,7 @@ plant keys-need-directory decisions directory/LeaseRenewal 'if (askedMs.isEmpty(
 plant own-clock-believed node-health health/ClusterClock 'agree(own, agreed) ? own : agreed' own
 plant silent-clocks-ignored wrong-clocks health/ClusterClock 'median(clocks)) <= members' 'median(clocks)) <= clocks.size()'
 plant short-jump-followed wrong-clocks health/ClusterClock 'stepSinceMs >= LASTING_MS' 'stepSinceMs >= 0'
-plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= MAX_UNDECIDED_MS' 'waitedMs >= 1500'
+plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
 plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
 plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false
 plant old-samples-ignored divided-decisions directory/SettingsReach 'laggards.retainAll(names);' 'laggards.clear();'

@@ -21,6 +21,8 @@
   <logger name="io.microraft" level="ERROR"/>
   <!-- It logs an error whenever its timer outlasts a hand-over that has ended. A leader deals with a failed one itself. -->
   <logger name="io.microraft.impl.task.TransferLeadershipTask" level="OFF"/>
+  <!-- It logs an error for a follower that has lost its log's end, which then copies the state. -->
+  <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
   <!-- Its debug lines can hold the bytes that were read. -->
   <logger name="io.netty" level="INFO"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">

@@ -37,12 +37,16 @@ final class ClockPoller {
             return;
         }
         long readMs = pong.askedMs() + roundTripMs / 2;
-        OptionalLong checked = pong.checkedMs() == Gossip.Pong.UNCHECKED
+        boolean guesses = pong.checkedMs() == Gossip.Pong.GUESSED;
+        OptionalLong checked = guesses || pong.checkedMs() == Gossip.Pong.UNCHECKED
                 ? OptionalLong.empty()
                 : OptionalLong.of(pong.checkedMs() - readMs);
         byAddress.put(
                 from,
-                new Heard(new ClusterClock.Reading(pong.systemMs() - readMs, checked), pong.askedMs(), loop.nowMs()));
+                new Heard(
+                        new ClusterClock.Reading(pong.systemMs() - readMs, checked, guesses),
+                        pong.askedMs(),
+                        loop.nowMs()));
         if (!clock.isConfirmed()) {
             compare(peers);
         }

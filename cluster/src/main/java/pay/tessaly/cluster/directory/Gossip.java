@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.health.Delays;
 import pay.tessaly.cluster.health.HealthReport;
@@ -28,6 +29,9 @@ sealed interface Gossip extends Encodable {
             long version, long askedMs, long systemMs, long checkedMs, HealthReport health, String zone, Delays delays)
             implements Gossip {
         static final long UNCHECKED = 0;
+
+        /** From level V0_4 on: it has given up waiting for a majority, and goes by a guess. */
+        static final long GUESSED = 1;
     }
 
     /**
@@ -40,12 +44,19 @@ sealed interface Gossip extends Encodable {
     /** From level V0_4 on, twice a second for as long as it is so. */
     record ShortOfDisk(String node) implements Gossip {}
 
+    /** Likewise, to every member: the shards that the sender leads, and that can't commit without such a node. */
+    record ShortShards(List<Integer> shards) implements Gossip {}
+
     record News(Placement placement) implements Gossip {}
 
     record Changed(Change change) implements Gossip {}
 
-    /** From a node without a placement, to the one that it thinks would found the cluster. */
-    record Enlist(Member member) implements Gossip {}
+    /**
+     * From a node without a placement, to the one that it thinks would found the cluster.
+     *
+     * @param supports the newest level of its build. Builds before V0_4 neither write nor read it, and count as V0_3
+     */
+    record Enlist(Member member, FeatureLevel supports) implements Gossip {}
 
     /** From a node without a placement: who would found the cluster, and why that hasn't happened. */
     record Waiting(String founder, String obstacle) implements Gossip {}
@@ -57,7 +68,12 @@ sealed interface Gossip extends Encodable {
         switch (this) {
             case Hello(long version) -> out.number(0).number(version);
             case News(Placement placement) -> placement.write(out.number(1));
-            case Enlist(Member member) -> member.write(out.number(2));
+            case Enlist(Member member, FeatureLevel supports) -> {
+                member.write(out.number(2));
+                if (supports.atLeast(FeatureLevel.V0_4)) {
+                    out.number(supports.number());
+                }
+            }
             case Waiting(String founder, String obstacle) ->
                 out.number(3).text(founder).text(obstacle);
             case Found(Founding founding) -> founding.write(out.number(4));
@@ -68,6 +84,7 @@ sealed interface Gossip extends Encodable {
                         .list(others, (address, to) -> to.text(address))
                         .flag(wantsAnswer);
             case ShortOfDisk(String node) -> out.number(9).text(node);
+            case ShortShards(List<Integer> shards) -> out.number(10).list(shards, (shard, to) -> to.number(shard));
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(
@@ -93,7 +110,9 @@ sealed interface Gossip extends Encodable {
         return switch (tag) {
             case 0 -> new Hello(in.number());
             case 1 -> new News(Placement.read(in));
-            case 2 -> new Enlist(Member.read(in));
+            case 2 ->
+                new Enlist(
+                        Member.read(in), in.remaining() > 0 ? FeatureLevel.sharedWith(in.number()) : FeatureLevel.V0_3);
             case 3 -> new Waiting(in.text(), in.text());
             case 4 -> new Found(Founding.read(in));
             case 5 -> new Changed(Change.read(in));
@@ -109,6 +128,7 @@ sealed interface Gossip extends Encodable {
                         Delays.read(in));
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
             case 9 -> new ShortOfDisk(in.text());
+            case 10 -> new ShortShards(in.list(Decoder::count));
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

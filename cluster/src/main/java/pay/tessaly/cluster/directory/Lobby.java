@@ -2,9 +2,11 @@ package pay.tessaly.cluster.directory;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -16,19 +18,21 @@ import pay.tessaly.cluster.placement.Placement;
 final class Lobby {
     private static final long FORGET_MS = 5000;
 
-    private record Enlisted(Member member, long heardMs) {}
+    private record Enlisted(Member member, FeatureLevel supports, long heardMs) {}
 
     private final Loop loop;
     private final Member self;
+    private final FeatureLevel supports;
     private final BiConsumer<String, Gossip> send;
     private final Map<String, Enlisted> enlisted = new TreeMap<>();
     private String founder;
     private long founderHeardMs;
     private volatile String obstacle = "waiting for the other nodes";
 
-    Lobby(Loop loop, Member self, BiConsumer<String, Gossip> send) {
+    Lobby(Loop loop, Member self, FeatureLevel supports, BiConsumer<String, Gossip> send) {
         this.loop = loop;
         this.self = self;
+        this.supports = supports;
         this.send = send;
         founder = self.address();
     }
@@ -38,7 +42,7 @@ final class Lobby {
             founder = self.address();
         }
         enlisted.values().removeIf(each -> loop.nowMs() - each.heardMs > FORGET_MS);
-        send.accept(founder, new Gossip.Enlist(self));
+        send.accept(founder, new Gossip.Enlist(self, supports));
     }
 
     /** Another node without a placement is alive at this address. */
@@ -63,8 +67,8 @@ final class Lobby {
         obstacle = waiting.obstacle().isEmpty() ? obstacle : waiting.obstacle();
     }
 
-    void onEnlist(String from, Member member) {
-        enlisted.put(member.address(), new Enlisted(member, loop.nowMs()));
+    void onEnlist(String from, Gossip.Enlist enlist) {
+        enlisted.put(enlist.member().address(), new Enlisted(enlist.member(), enlist.supports(), loop.nowMs()));
         greet(from);
     }
 
@@ -75,10 +79,20 @@ final class Lobby {
     @Nullable
     Placement onFound(String from, Founding founding) {
         List<Member> members = enlisted.values().stream().map(Enlisted::member).toList();
-        String found =
-                founder.equals(self.address()) ? founding.obstacle(members) : "the nodes are still finding each other";
+        String found = founder.equals(self.address())
+                ? olderNode().orElseGet(() -> founding.obstacle(members))
+                : "the nodes are still finding each other";
         send.accept(from, new Gossip.Waiting(founder, found));
         return found.isEmpty() ? founding.place(loop.random().nextLong(1L << 47, 1L << 51), members) : null;
+    }
+
+    /** The cluster is founded at this build's level, and would turn that node away and then wait for it. */
+    private Optional<String> olderNode() {
+        return enlisted.values().stream()
+                .filter(each -> !each.supports.atLeast(supports))
+                .findFirst()
+                .map(each -> "%s runs an older release than %s; upgrade it first"
+                        .formatted(each.member.name(), self.name()));
     }
 
     String obstacle() {

@@ -83,7 +83,7 @@ public final class Membership {
         this.disk = host.disk();
         this.worker = host.workers().get();
         this.onChange = onChange;
-        lobby = new Lobby(reactor.loop(), self, this::send);
+        lobby = new Lobby(reactor.loop(), self, newestLevel, this::send);
         this.clock = clock;
         monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
         clocks = new ClockPoller(reactor.loop(), clock);
@@ -124,6 +124,7 @@ public final class Membership {
             return;
         }
         peers.sample().forEach(this::ping);
+        announceShortShards();
         if (hasPings()) {
             clocks.tick(peers).forEach(this::ping);
             monitor.tick(peers.sample());
@@ -199,6 +200,14 @@ public final class Membership {
         }
     }
 
+    /** Any node may lead a shard whose work ends in one of these. */
+    private void announceShortShards() {
+        List<Integer> shards = reactor.view().shortDisks().takeAnnounced();
+        if (!shards.isEmpty() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+            reactor.view().newest().members().forEach(member -> send(member.address(), new Gossip.ShortShards(shards)));
+        }
+    }
+
     private void greet(List<String> addresses) {
         addresses.forEach(address -> send(address, new Gossip.Hello(version())));
     }
@@ -220,6 +229,10 @@ public final class Membership {
             }
             case Gossip.ShortOfDisk(String node) ->
                 reactor.view().shortDisks().note(node, reactor.loop().nowMs());
+            case Gossip.ShortShards(List<Integer> shards) ->
+                shards.forEach(shard -> reactor.view()
+                        .shortDisks()
+                        .noteShard(shard, reactor.loop().nowMs()));
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());
@@ -243,7 +256,9 @@ public final class Membership {
         askIfNewer(from, ping.version());
         update(from, ping.version());
         if (reactor.view().hasPlacement()) {
-            send(from, monitor.answer(ping, version()));
+            send(
+                    from,
+                    monitor.answer(ping, version(), reactor.view().placement().featureLevel()));
         }
     }
 
@@ -280,9 +295,10 @@ public final class Membership {
                     Gossip.Ping _,
                     Gossip.Pong _,
                     Gossip.Whereabouts _,
-                    Gossip.ShortOfDisk _ -> lobby.greet(from);
+                    Gossip.ShortOfDisk _,
+                    Gossip.ShortShards _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
-            case Gossip.Enlist(Member member) -> lobby.onEnlist(from, member);
+            case Gossip.Enlist enlist -> lobby.onEnlist(from, enlist);
             case Gossip.Found(Founding founding) -> {
                 Placement first = lobby.onFound(from, founding);
                 if (first != null) {

@@ -39,8 +39,12 @@ public final class ClusterClock {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** One peer's clocks: its system's, and its time of day if that is confirmed. */
-    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs) {}
+    /**
+     * One peer's clocks: its system's, and its time of day if that is confirmed.
+     *
+     * @param guesses whether it has given up waiting for a majority
+     */
+    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs, boolean guesses) {}
 
     /**
      * The peers that have answered lately.
@@ -194,11 +198,16 @@ public final class ClusterClock {
             adopt(own, own);
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
             adopt(most.getAsLong(), own);
-        } else if (poll.isComplete() || waitedMs >= MAX_UNDECIDED_MS) {
+        } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
             guess(poll.isComplete() ? median(clocks) : clocks.getFirst());
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
+    }
+
+    /** A peer that guesses has done the waiting. Its guess isn't taken over, since this node may hear an earlier clock. */
+    private static long patienceMs(Poll poll) {
+        return poll.peers.stream().anyMatch(Reading::guesses) ? OVERDUE_MS : MAX_UNDECIDED_MS;
     }
 
     private void guess(long guessMs) {

@@ -18,11 +18,11 @@ class ClusterClockTest {
     private final ClusterClock clock = new ClusterClock(system, health);
 
     private static Reading starting(long errorMs) {
-        return new Reading(errorMs, OptionalLong.empty());
+        return new Reading(errorMs, OptionalLong.empty(), false);
     }
 
     private static Reading running(long errorMs) {
-        return new Reading(errorMs, OptionalLong.of(0));
+        return new Reading(errorMs, OptionalLong.of(0), false);
     }
 
     /** In a cluster so small that every peer is asked. */
@@ -122,11 +122,11 @@ class ClusterClockTest {
     @Test
     void aMachineThatWasSuspendedCatchesUpAtOnce() {
         errorAfter(2, running(0), running(0));
-        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS));
+        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS), false);
         assertThat(errorAfter(2, later, later)).isEqualTo(MONTH_MS);
 
         system.setWallErrorMs(2 * MONTH_MS);
-        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS))))
+        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS), false)))
                 .as("beside a dead node")
                 .isEqualTo(2 * MONTH_MS);
     }
@@ -151,6 +151,20 @@ class ClusterClockTest {
         assertThat(clock.isChecked()).isTrue();
         assertThat(clock.isConfirmed()).isFalse();
         assertThat(errorAfter(4, starting(MONTH_MS), starting(0))).isZero();
+    }
+
+    @Test
+    void aPeerThatGuessesShortensTheWaitAndVouchesForNothing() {
+        Reading guessing = new Reading(MONTH_MS, OptionalLong.empty(), true);
+        errorAfter(4, guessing);
+        system.pass(3000);
+        errorAfter(4, guessing);
+        assertThat(clock.isChecked()).isFalse();
+
+        system.pass(1000);
+        assertThat(errorAfter(4, guessing)).isZero();
+        assertThat(clock.isChecked()).isTrue();
+        assertThat(clock.isConfirmed()).isFalse();
     }
 
     @Test
