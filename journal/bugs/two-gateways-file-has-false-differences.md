@@ -7,7 +7,7 @@
 **Cause.** `FileCheck` summed rows and entries by the operation's id alone. Two errors that cancelled under one id were not told apart either.
 
 **Fix.** Rows with one id whose references name different checkouts or sellers are compared apart, each with its own owner's entries. This needs the file's `reference` column.
-From reading: in the file of a period, an id whose twin lies outside the period still gets that twin's entries, and so a false difference.
+It left [fees, and twins outside a period](shared-fee-id-gives-false-difference.md).
 
 **Cost.** The temporary files also hold each posting's owner.
 

@@ -24,7 +24,7 @@ public enum Amounts {
 
     /**
      * Whether an amount shows that its file has a point before decimals, or a comma. {@code 25.990} shows neither,
-     * unless its currency has three decimals, or none of them could be its own, as in {@code 25.995}.
+     * unless its currency has three decimals.
      */
     Optional<Character> decimalMarkShownBy(String written, String currency) {
         String text = withoutSymbol(written);
@@ -39,6 +39,19 @@ public enum Amounts {
         return Optional.of(isGroupMark == (text.charAt(at) == '.') ? ',' : '.');
     }
 
+    /**
+     * For a file in which none is shown. {@code 1,234} is too fine to be decimals, so it most likely has thousands. But so is
+     * the dollar amount {@code 25.995}, which is as likely a fee that wasn't rounded.
+     */
+    Optional<Character> decimalMarkSuggestedBy(String written, String currency) {
+        String text = withoutSymbol(written);
+        int decimals = this == MAJOR ? decimalsOf(currency) : 0;
+        if (!isAmbiguous(text, currency) || text.endsWith("0".repeat(DIGITS_IN_GROUP - decimals))) {
+            return Optional.empty();
+        }
+        return text.contains(",") ? Optional.of('.') : decimals == 0 ? Optional.of(',') : Optional.empty();
+    }
+
     private String withoutSymbol(String written) {
         return this == MAJOR ? SYMBOL.matcher(written).replaceAll("") : written;
     }
@@ -51,12 +64,9 @@ public enum Amounts {
         return decimalsOf(currency) >= DIGITS_IN_GROUP && this != MINOR;
     }
 
-    /** Three digits after one mark, which are a whole number of minor units both as thousands and as decimals. */
+    /** Three digits after one mark may be thousands or decimals. */
     private boolean isAmbiguous(String text, String currency) {
-        return PLAIN.matcher(text).matches()
-                && GROUPED.matcher(text).matches()
-                && !hasThree(currency)
-                && text.endsWith("0".repeat(DIGITS_IN_GROUP - (this == MAJOR ? decimalsOf(currency) : 0)));
+        return PLAIN.matcher(text).matches() && GROUPED.matcher(text).matches() && !hasThree(currency);
     }
 
     /**

@@ -28,9 +28,28 @@ public record ClearingPosting(String operation, String owner, String type, Strin
             "payout_paid",
             "payout");
 
-    /** The checkout of an entry, late fact or break, or else its seller. The gateway follows from it. It may be empty. */
+    /**
+     * The checkout of an entry, late fact or break, or else its seller. The gateway follows from it. It may be empty, or what
+     * {@link #standIn} gives.
+     */
     static String ownerIn(JsonNode item) {
-        return item.path(item.has("checkout") ? "checkout" : "seller").asString("");
+        String owner = item.path(item.has("checkout") ? "checkout" : "seller").asString("");
+        return owner.isEmpty()
+                ? standIn(item.path(item.has("kind") ? "kind" : "type").asString(""))
+                : owner;
+    }
+
+    /** A fee or a bank transfer has no owner, so only its type tells it from another gateway's row. Any other gives nothing. */
+    static String standIn(String typeOrKind) {
+        return switch (typeOrKind) {
+            case "fee", "gateway_fee" -> "#fee";
+            case "bank_transfer", "transfer_to_bank", "transfer_from_bank" -> "#bank_transfer";
+            default -> "";
+        };
+    }
+
+    boolean isStandalone() {
+        return owner.startsWith("#");
     }
 
     /**

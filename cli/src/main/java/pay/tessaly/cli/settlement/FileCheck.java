@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import tools.jackson.databind.JsonNode;
@@ -53,7 +54,14 @@ public final class FileCheck {
         /** Whether the operation's own entry is in the period. */
         boolean isDue;
 
+        /** Whether the period has a posting of another owner than its row's. */
+        boolean hasOtherOwner;
+
+        /** A fee's or bank transfer's postings outside the period, which may be another gateway's. */
+        List<ClearingPosting> outside = List.of();
+
         long line;
+        String owner = "";
         String reference = "";
         String fileType = "";
         String ledgerType = "";
@@ -66,6 +74,25 @@ public final class FileCheck {
             add(inLedger, currency, -net);
             // One that no saga has as succeeded has no entry that tells its type.
             ledgerType = ledgerType.isEmpty() ? type.replace("_failure", "") : ledgerType;
+        }
+
+        boolean isOthers(String postedOwner) {
+            return !owner.isEmpty() && !postedOwner.isEmpty() && !owner.equals(postedOwner);
+        }
+
+        /** Takes none if the sides agree without, or else the one that makes them agree, or else all. */
+        void takeOutside() {
+            Map<String, Long> lacking = new TreeMap<>(inFile);
+            inLedger.forEach((currency, net) -> add(lacking, currency, -net));
+            if (!lacking.isEmpty()) {
+                outside.stream()
+                        .filter(each -> lacking.equals(Map.of(each.currency(), each.net())))
+                        .findFirst()
+                        .map(List::of)
+                        .orElse(outside)
+                        .forEach(each -> add(inLedger, each.currency(), each.net()));
+            }
+            outside = List.of();
         }
 
         boolean differ() {
@@ -92,37 +119,45 @@ public final class FileCheck {
             return;
         }
         Sides first = byOperation.get(row.id());
-        String owner = ownerIn(row.reference());
+        String owner = ownerOf(row);
         if (first != null && !first.isShared) {
-            first.isShared = !ownerIn(first.reference).equals(owner);
+            first.isShared = !first.owner.equals(owner);
         }
         Sides sides = sidesOf(row.id(), owner);
         add(sides.inFile, row.currency(), row.net());
         sides.rows++;
         sides.line = row.line();
+        sides.owner = owner;
         sides.reference = row.reference();
         sides.fileType = row.type();
     }
 
-    private static String ownerIn(String reference) {
-        Matcher own = OWN_REFERENCE.matcher(reference);
-        return own.matches() ? own.group(2) : "";
+    private static String ownerOf(SettlementFile.Row row) {
+        String standIn = ClearingPosting.standIn(row.type());
+        Matcher own = OWN_REFERENCE.matcher(row.reference());
+        return standIn.isEmpty() && own.matches() ? own.group(2) : standIn;
     }
 
     /** An id is unique only at its own gateway. Where the file has one for several owners, all but the first add theirs. */
     private String keyOf(String operation, String owner) {
         Sides first = byOperation.get(operation);
         String own = operation + '\n' + owner;
-        boolean isOthers = first == null
-                ? byOperation.containsKey(own)
-                : first.isShared && !ownerIn(first.reference).equals(owner);
+        boolean isOthers = first == null ? byOperation.containsKey(own) : first.isShared && !first.owner.equals(owner);
         return isOthers ? own : operation;
     }
 
     /** Call it after its operation's last row. */
     public void addPosting(ClearingPosting posting) {
-        if (posting.due() || byOperation.containsKey(keyOf(posting.operation(), posting.owner()))) {
-            Sides sides = sidesOf(posting.operation(), posting.owner());
+        Sides known = byOperation.get(keyOf(posting.operation(), posting.owner()));
+        if (!posting.due() && (known == null || known.isOthers(posting.owner()))) {
+            return;
+        }
+        Sides sides = sidesOf(posting.operation(), posting.owner());
+        if (!posting.due() && posting.isStandalone()) {
+            sides.outside =
+                    Stream.concat(sides.outside.stream(), Stream.of(posting)).toList();
+        } else {
+            sides.hasOtherOwner |= sides.isOthers(posting.owner());
             sides.isDue |= posting.due() && !posting.type().isEmpty();
             sides.ledgerType = posting.type().isEmpty() ? sides.ledgerType : posting.type();
             add(sides.inLedger, posting.currency(), posting.net());
@@ -152,8 +187,10 @@ public final class FileCheck {
     /** Call it after the journal is read. An operation that failed late keeps its row, so its failure is left out. */
     public void addLateFact(JsonNode fact) {
         String operation = fact.path("gateway_operation").asString();
-        String key = keyOf(operation, ClearingPosting.ownerIn(fact));
-        Sides sides = byOperation.get(key);
+        String owner = ClearingPosting.ownerIn(fact);
+        String key = keyOf(operation, owner);
+        Sides known = byOperation.get(key);
+        Sides sides = known != null && known.isOthers(owner) && !known.hasOtherOwner ? null : known;
         String type = fact.path("type").asString();
         if (SettlementFile.isFailure(type)) {
             long net = takeFailuresRow(operation, type, fact);
@@ -165,6 +202,7 @@ public final class FileCheck {
             }
         } else if (sides != null) {
             sides.ledgerType = type;
+            sides.takeOutside();
         }
     }
 

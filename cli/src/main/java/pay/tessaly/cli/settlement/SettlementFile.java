@@ -75,21 +75,28 @@ public final class SettlementFile {
         source.forEachRecord((record, header) -> source.parse(record, header, each));
     }
 
-    /** It takes a pass of its own over the file, which few files need. */
+    /** It takes a pass of its own over the file, which only files with amounts such as 1,200 need. */
     private Optional<Character> decimalMark() {
         if (decimalMarks == null) {
             Set<Character> shown = new HashSet<>();
+            Set<Character> suggested = new HashSet<>();
             try {
-                forEachRecord((record, header) -> amounts.decimalMarkShownBy(
-                                NEGATIVE.matcher(cell(record, header, "amount")).replaceFirst("$1$2$3"),
-                                cell(record, header, "currency").toUpperCase(Locale.ROOT))
-                        .ifPresent(shown::add));
+                forEachRecord((record, header) -> {
+                    String amount = unsigned(cell(record, header, "amount"));
+                    String currency = cell(record, header, "currency").toUpperCase(Locale.ROOT);
+                    amounts.decimalMarkShownBy(amount, currency).ifPresent(shown::add);
+                    amounts.decimalMarkSuggestedBy(amount, currency).ifPresent(suggested::add);
+                });
             } catch (IOException unreadable) {
                 throw new CommandFailure("can't read " + file + ": " + unreadable.getMessage(), unreadable);
             }
-            decimalMarks = shown;
+            decimalMarks = shown.isEmpty() ? suggested : shown;
         }
         return decimalMarks.size() == 1 ? decimalMarks.stream().findFirst() : Optional.empty();
+    }
+
+    private static String unsigned(String amount) {
+        return NEGATIVE.matcher(amount).replaceFirst("$1$2$3").replace("+", "");
     }
 
     private void forEachRecord(BiConsumer<CsvRecord, List<String>> withHeader) throws IOException {

@@ -130,6 +130,33 @@ class FileCheckTest {
         assertThat(causes()).isEqualTo(causes);
     }
 
+    @ParameterizedTest
+    @CsvSource({"fee, gateway_fee", "bank_transfer, transfer_to_bank"})
+    void aFeeMayHaveTheIdOfAnotherGatewaysRow(String type, String kind) {
+        row("fee", -7);
+        row(type, -5);
+        standalone(kind, -5, true);
+        standalone("gateway_fee", -7, true);
+        check.addLateFact(json("{'gateway_operation': 'op', 'type': '" + type + "'}"));
+        check.addLateFact(json("{'gateway_operation': 'op', 'type': 'fee'}"));
+
+        assertThat(causes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-7, true, ''", "-7, false, ''", "-8, true, wrong_amount", "-8, false, wrong_amount"})
+    void alsoOfOneOutsideThePeriod(long net, boolean isInPeriod, String cause) {
+        row("fee", net);
+        standalone("gateway_fee", -5, false);
+        standalone("transfer_to_bank", -3, false);
+        standalone("gateway_fee", -7, isInPeriod);
+        check.addPosting(new ClearingPosting("op", "c", "capture", "USD", 9, false));
+        check.addLateFact(json("{'gateway_operation': 'op', 'type': 'fee'}"));
+        check.addLateFact(json("{'gateway_operation': 'op', 'type': 'bank_transfer'}"));
+
+        assertThat(causes()).isEqualTo(cause);
+    }
+
     @Test
     void anUnknownRowDiffersUntilItsBreakIsResolved() {
         row("reserve_hold", 5);
@@ -167,13 +194,21 @@ class FileCheckTest {
         entry(kind, net, "c");
     }
 
+    private void standalone(String kind, long net, boolean isInPeriod) {
+        entry(kind, net, "", isInPeriod ? Instant.MIN : Instant.MAX);
+    }
+
     private void entry(String kind, long net, String checkout) {
+        entry(kind, net, checkout, Instant.MIN);
+    }
+
+    private void entry(String kind, long net, String checkout, Instant from) {
         ClearingPosting.forEachIn(
                 json("""
                 {'gateway_operation': 'op', 'kind': '%s', 'checkout': '%s', 'currency': 'USD', 'posted_at': '2027-01-01T00:00:00Z',
                  'postings': [{'account': 'gateway:clearing', 'debit': %d, 'credit': %d}]}
                 """.formatted(kind, checkout, Math.max(net, 0), Math.max(-net, 0))),
-                Instant.MIN,
+                from,
                 Instant.MAX,
                 check::addPosting);
     }

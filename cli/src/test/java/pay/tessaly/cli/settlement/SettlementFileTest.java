@@ -84,6 +84,7 @@ class SettlementFileTest {
             JPY | 500.000 | USD | 0.500    | 500
             JPY | 25,000  | USD | 25.99    | 25000
             USD | 1.200   | EUR | 7,50     | 120000
+            EUR | 25.995  | EUR | 7,50     | 2599500
             USD | 1,200   | USD | 1,234    | 120000
             """)
     void threeDigitsAreThousandsOrDecimalsAsTheFilesOtherAmountsShow(
@@ -98,6 +99,22 @@ class SettlementFileTest {
     void andAreRefusedIfNoneDoes() {
         assertThatThrownBy(() -> read(HEADER + "op_a,capture,USD,25.990", UTF_8, Amounts.MAJOR))
                 .hasMessageContaining("thousands or decimals");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MAJOR | 25.995 | 25.99  | a whole number of USD's minor units
+            MAJOR | 25,995 | 7,50   | a whole number of USD's minor units
+            MAJOR | 25.995 | 1,234  | a whole number of USD's minor units
+            MINOR | 25.995 | 120.00 | a whole number of USD's minor units
+            MAJOR | 25.995 | 7      | thousands or decimals
+            """)
+    void aFractionOfACentIsNeverReadAsThousands(Amounts unit, String written, String other, String message) {
+        String text = HEADER + "op_a,fee,USD,\"%s\"\nop_b,fee,USD,\"%s\"".formatted(written, other);
+
+        assertThatThrownBy(() -> read(text, UTF_8, unit))
+                .hasMessageStartingWith("line 2")
+                .hasMessageContaining(message);
     }
 
     @Test
