@@ -3,11 +3,16 @@ package pay.tessaly.simulation.reconcile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -31,6 +36,27 @@ class BreakResolutionTest {
         serveOnly("1,op,bank_transfer,,,IDR,-2000000000000\n");
 
         assertThat(clearing("IDR")).isEqualTo(2_000_000_000_000L);
+    }
+
+    @Test
+    void totalsStayExactBeyondALong() {
+        String most = Long.toString(Movement.MAX_AMOUNT);
+        serveOnly(IntStream.rangeClosed(1, 20)
+                .mapToObj(row -> row + ",op" + row + ",bank_transfer,,,IDR," + most + '\n')
+                .collect(Collectors.joining()));
+        String total = new BigInteger(most).multiply(BigInteger.valueOf(20)).toString();
+
+        JsonNode status = world.client().get("/v1/reconciliation");
+        assertThat(status.get("totals_match").asBoolean()).isTrue();
+        assertThat(List.of(
+                        status.at("/currencies/0/gateway"),
+                        status.at("/currencies/0/clearing"),
+                        status.at("/feeds/0/balances/0/amount"),
+                        world.client().get("/v1/trial-balance").at("/currencies/0/debits"),
+                        world.client()
+                                .get("/v1/accounts/gateway:clearing?currency=IDR")
+                                .get("debits")))
+                .allSatisfy(each -> assertThat(each).hasToString(total));
     }
 
     @Test
