@@ -51,6 +51,14 @@ public final class BooksBalance {
                         Collectors.mapping(entry -> Postings.balance(entry, CLEARING), Collectors.toList())));
         for (OperationRecord operation : evidence.operations()) {
             List<Long> found = booked.getOrDefault(operation.id(), List.of());
+            if (evidence.hasFailed(operation)) {
+                Violation.unless(
+                        found.stream().mapToLong(Long::longValue).sum() == 0,
+                        "the clearing account keeps %s for %s, which failed",
+                        found,
+                        operation);
+                continue;
+            }
             List<Long> expected = switch (operation.type()) {
                 case CAPTURE -> List.of(-operation.amount());
                 case REFUND, PAYOUT -> List.of(operation.amount());

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.check;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -17,6 +18,9 @@ public final class LedgerMatchesOutcomes {
     private static final Pattern SAGA_KINDS =
             Pattern.compile("sale|capture_(held|reversed)|(refund|payout)_(reserved|paid|failed)");
 
+    private static final Map<OperationType, String> UNDOING_KINDS =
+            Map.of(OperationType.CAPTURE, "capture_held", OperationType.REFUND, "capture_reversed");
+
     private LedgerMatchesOutcomes() {}
 
     public static void check(Evidence evidence) {
@@ -25,17 +29,25 @@ public final class LedgerMatchesOutcomes {
         for (Resource resource : evidence.resources()) {
             List<JsonNode> own = entries.getOrDefault(resource.wish().id(), List.of());
             for (Resource.Leg leg : resource.wish().legs()) {
-                boolean captured = successes.getOrDefault(resource.wish().id(), List.of()).stream()
-                        .anyMatch(operation -> operation.type() == OperationType.CAPTURE
-                                && leg.seller().equals(operation.seller()));
                 List<JsonNode> found = own.stream()
                         .filter(entry -> entry.path("seller").asString().equals(leg.seller()) && isOfSaga(entry))
                         .toList();
                 List<String> kinds = found.stream()
                         .map(entry -> entry.path("kind").asString())
                         .toList();
+                // A failure that overtook its success leaves no entry.
+                List<String> undoing = successes.getOrDefault(resource.wish().id(), List.of()).stream()
+                        .filter(operation -> leg.seller().equals(operation.seller()))
+                        .filter(operation -> !evidence.hasFailed(operation)
+                                || found.stream()
+                                        .anyMatch(entry -> entry.path("gateway_operation")
+                                                .asString("")
+                                                .equals(operation.id())))
+                        .map(operation -> UNDOING_KINDS.get(operation.type()))
+                        .filter(Objects::nonNull)
+                        .toList();
                 Violation.unless(
-                        kinds.equals(expectedKinds(resource, captured)),
+                        kinds.equals(expectedKinds(resource, undoing)),
                         "%s is '%s', but the journal has %s for %s",
                         resource,
                         resource.outcome(),
@@ -50,11 +62,12 @@ public final class LedgerMatchesOutcomes {
         return SAGA_KINDS.matcher(entry.path("kind").asString()).matches();
     }
 
-    private static List<String> expectedKinds(Resource resource, boolean captured) {
+    /** @param undoing an entry for each capture and refund of the leg, of which {@link MoneyMovesOnce} says how many are right */
+    private static List<String> expectedKinds(Resource resource, List<String> undoing) {
         String transfer = resource.wish().kind() == Resource.Kind.REFUND ? "refund" : "payout";
         return switch (resource.outcome()) {
             case "completed" -> List.of("sale");
-            case "compensated" -> captured ? List.of("capture_held", "capture_reversed") : List.of();
+            case "compensated" -> undoing;
             case "succeeded", "paid", "returned" -> List.of(transfer + "_reserved", transfer + "_paid");
             case "failed" ->
                 resource.ending().orElseThrow().text("reason").equals("declined")

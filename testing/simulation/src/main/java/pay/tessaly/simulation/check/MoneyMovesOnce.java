@@ -20,15 +20,32 @@ public final class MoneyMovesOnce {
     public static void check(Evidence evidence) {
         Map<String, List<OperationRecord>> successes = evidence.successesByOwner();
         for (Resource resource : evidence.resources()) {
-            List<OperationRecord> done = successes.getOrDefault(resource.wish().id(), List.of()).stream()
+            List<OperationRecord> all = successes.getOrDefault(resource.wish().id(), List.of());
+            List<OperationRecord> done = all.stream()
                     .filter(operation -> !operation.type().isStartedByGateway())
                     .toList();
+            List<String> disturbed = all.stream()
+                    .filter(operation ->
+                            evidence.isLate(operation) && resource.outcome().equals("compensated"))
+                    .map(OperationRecord::seller)
+                    .distinct()
+                    .toList();
+            disturbed.forEach(seller -> checkUndone(
+                    evidence,
+                    resource,
+                    all.stream()
+                            .filter(operation -> seller.equals(operation.seller()))
+                            .toList()));
             List<String> found = done.stream()
+                    .filter(operation ->
+                            operation.type() != OperationType.REFUND || !disturbed.contains(operation.seller()))
+                    .filter(_ -> !wasOvertaken(evidence, resource, done))
                     .map(operation ->
                             line(operation.type(), Objects.toString(operation.seller(), ""), operation.amount()))
                     .sorted()
                     .toList();
-            List<String> expected = expected(resource, found).sorted().toList();
+            List<String> expected =
+                    expected(resource, found, disturbed).sorted().toList();
             Violation.unless(
                     found.equals(expected),
                     "%s is '%s', so the gateway should have %s, but it has %s",
@@ -47,7 +64,44 @@ public final class MoneyMovesOnce {
         }
     }
 
-    private static Stream<String> expected(Resource resource, List<String> found) {
+    /** Whether a refund was declined by the failure of its one operation, before it had heard of the success. */
+    private static boolean wasOvertaken(Evidence evidence, Resource resource, List<OperationRecord> done) {
+        return resource.outcome().equals("failed")
+                && resource.ending().orElseThrow().text("reason").equals("declined")
+                && done.size() == 1
+                && evidence.hasFailed(done.getFirst())
+                && done.getFirst().amount() == resource.wish().legs().getFirst().amount();
+    }
+
+    /**
+     * A leg of a compensated checkout that has late facts. One reversal stands at most, and the shopper has paid nothing
+     * unless money came back. Whatever is left either way must be a break, which the late facts' own scenario checks.
+     */
+    private static void checkUndone(Evidence evidence, Resource checkout, List<OperationRecord> ofLeg) {
+        List<OperationRecord> standing =
+                ofLeg.stream().filter(each -> !evidence.hasFailed(each)).toList();
+        long kept = standing.stream()
+                .mapToLong(
+                        each -> each.type() == OperationType.CAPTURE || each.type() == OperationType.CHARGEBACK_REVERSAL
+                                ? each.amount()
+                                : -each.amount())
+                .sum();
+        boolean cameBack = ofLeg.stream()
+                .anyMatch(each -> each.type() == OperationType.CHARGEBACK_REVERSAL
+                        || (each.type() == OperationType.REFUND && evidence.hasFailed(each)));
+        Violation.unless(
+                standing.stream()
+                                        .filter(each -> each.type() == OperationType.REFUND)
+                                        .count()
+                                <= 1
+                        && (kept <= 0 || cameBack),
+                "%s is compensated, but a leg has %s",
+                checkout,
+                ofLeg);
+    }
+
+    /** @param disturbed the sellers whose reversals {@link #checkUndone} has looked at */
+    private static Stream<String> expected(Resource resource, List<String> found, List<String> disturbed) {
         List<Resource.Leg> legs = resource.wish().legs();
         String hold = line(
                 OperationType.AUTHORIZATION,
@@ -63,8 +117,11 @@ public final class MoneyMovesOnce {
                                 Stream.of(hold, line(OperationType.VOID, "", 0)),
                                 legs.stream()
                                         .filter(leg -> found.contains(line(OperationType.CAPTURE, leg)))
-                                        .flatMap(leg -> Stream.of(
-                                                line(OperationType.CAPTURE, leg), line(OperationType.REFUND, leg))));
+                                        .flatMap(leg -> disturbed.contains(leg.seller())
+                                                ? Stream.of(line(OperationType.CAPTURE, leg))
+                                                : Stream.of(
+                                                        line(OperationType.CAPTURE, leg),
+                                                        line(OperationType.REFUND, leg))));
             case "succeeded" -> Stream.of(line(OperationType.REFUND, legs.getFirst()));
             case "paid", "returned" -> Stream.of(line(OperationType.PAYOUT, legs.getFirst()));
             default -> Stream.empty();

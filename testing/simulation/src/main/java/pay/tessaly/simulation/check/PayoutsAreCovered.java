@@ -22,7 +22,9 @@ public final class PayoutsAreCovered {
                     Long::sum);
             Violation.unless(
                     balance >= 0 || !kind.equals("payout_reserved"), "%s leaves a balance of %d", entry, balance);
-            if (kind.equals("sale") || kind.equals("refund_paid")) {
+            if (kind.equals("sale")
+                    || kind.equals("refund_paid")
+                    || (kind.equals("refund_returned") && entry.has("refund"))) {
                 long left = refundable.merge(
                         seller + ' ' + entry.path("checkout").asString(),
                         -Postings.balance(entry, "gateway:clearing"),

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.payments;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.check.BooksBalance;
@@ -39,6 +40,7 @@ public final class Payments implements Scenario {
 
     private final World world;
     private final Timeline time;
+    private final Set<String> failedLate;
     private final Shoppers shoppers;
     private final JournalReader follower;
     private final List<Reply> balanceReads = new ArrayList<>();
@@ -49,6 +51,12 @@ public final class Payments implements Scenario {
     private boolean lookedForStragglers;
 
     public Payments(World world, long meanGapMs) {
+        this(world, meanGapMs, Set.of());
+    }
+
+    /** @param failedLate is filled, by the scenario that causes them, with the ids of operations that fail after succeeding */
+    public Payments(World world, long meanGapMs, Set<String> failedLate) {
+        this.failedLate = failedLate;
         this.world = world;
         time = world.time();
         shoppers = new Shoppers(world);
@@ -118,7 +126,8 @@ public final class Payments implements Scenario {
                 trialBalances,
                 journal,
                 followedJournal,
-                world.gateway().operations());
+                world.gateway().operations(),
+                failedLate);
         CHECKS.forEach(check -> check.accept(evidence));
         evidence.resources()
                 .forEach(resource -> time.count(

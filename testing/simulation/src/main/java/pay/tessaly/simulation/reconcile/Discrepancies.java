@@ -3,6 +3,7 @@ package pay.tessaly.simulation.reconcile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,16 +40,20 @@ public final class Discrepancies implements Scenario {
     private final LateFacts lateFacts;
 
     public Discrepancies(World world) {
+        this(world, true);
+    }
+
+    /** The feed is then true, so the checks of payments can be used beside it. */
+    public static Discrepancies ofLateFactsAlone(World world) {
+        return new Discrepancies(world, false);
+    }
+
+    private Discrepancies(World world, boolean plantsBreaks) {
         this.world = world;
         time = world.time();
-        time.repeat(
-                2500,
-                world::isFaulty,
-                () -> world.gateway()
-                        .control(
-                                "POST",
-                                "/sim/breaks",
-                                "{\"kinds\": [\"" + time.any(List.copyOf(CAUSES.keySet())) + "\"]}"));
+        if (plantsBreaks) {
+            time.repeat(2500, world::isFaulty, this::plantBreak);
+        }
         lateFacts = new LateFacts(world);
         time.repeat(
                 3000,
@@ -62,6 +67,16 @@ public final class Discrepancies implements Scenario {
                                         .path("breaks")
                                         .forEach(found -> world.client()
                                                 .call("POST", resolvePath(found), resolution(found), _ -> {}))));
+    }
+
+    /** The ids of the operations that have failed so far. The true record has them as declined. */
+    public Set<String> failedLate() {
+        return lateFacts.failed();
+    }
+
+    private void plantBreak() {
+        world.gateway()
+                .control("POST", "/sim/breaks", "{\"kinds\": [\"" + time.any(List.copyOf(CAUSES.keySet())) + "\"]}");
     }
 
     private static String resolvePath(JsonNode found) {

@@ -111,6 +111,10 @@ public final class LateFacts {
         }
     }
 
+    Set<String> failed() {
+        return failed;
+    }
+
     /** The gateway's own callback may be lost. Another may come much later. */
     private void fail(OperationRecord chosen) {
         Response answer = world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + chosen.id() + "\"}");

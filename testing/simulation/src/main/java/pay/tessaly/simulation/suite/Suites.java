@@ -9,6 +9,7 @@ import pay.tessaly.simulation.backup.Promotion;
 import pay.tessaly.simulation.backup.Resends;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
+import pay.tessaly.simulation.check.LegsMoveForward;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.check.UndoingLeavesASign;
 import pay.tessaly.simulation.console.Operator;
@@ -77,7 +78,7 @@ public final class Suites {
                             Shape::small,
                             world -> List.of(new BadRequests(world), new ReplicasAgree(world))),
                     4),
-            new Listed(new Suite("faults", Shape::small, world -> standard(world, new Ailments(world))), 300),
+            new Listed(new Suite("faults", Shape::small, Suites::faults), 300),
             new Listed(
                     new Suite(
                             "upgrade",
@@ -184,13 +185,28 @@ public final class Suites {
 
     /** Payment traffic with every check, and no faults but those of these scenarios. */
     public static List<Scenario> payments(World world, long meanGapMs, Scenario... more) {
+        return withChecks(world, new Payments(world, meanGapMs), more);
+    }
+
+    private static List<Scenario> withChecks(World world, Payments payments, Scenario... more) {
         List<Scenario> parts = new ArrayList<>(List.of(more));
-        parts.addAll(List.of(
-                new Payments(world, meanGapMs),
-                new Fence(world),
-                new UndoingLeavesASign(world),
-                new ReplicasAgree(world)));
+        parts.addAll(List.of(payments, new Fence(world), new UndoingLeavesASign(world), new ReplicasAgree(world)));
         return parts;
+    }
+
+    /** In half of the runs the gateway also takes money back. Those facts are awaited before the payments are inspected. */
+    private static List<Scenario> faults(World world) {
+        if (world.time().chance(0.5)) {
+            return standard(world, new Ailments(world));
+        }
+        Discrepancies facts = Discrepancies.ofLateFactsAlone(world);
+        return withChecks(
+                world,
+                new Payments(world, world.time().between(100, 600), facts.failedLate()),
+                new Faults(world),
+                new Ailments(world),
+                facts,
+                new LegsMoveForward(world));
     }
 
     /** It has sales of its own, since the payment checks know only the payouts that clients ask for. */
