@@ -8,6 +8,9 @@
 
 **Fix.** Terms are compared before anything is saved, and another amount gets 409 `id_reused`. So until `--finish` every new refund and payout is searched for first.
 
-**Test.** The suite `early-resend`; the planted bug `reuse-lost-id`.
+A payout run's own payouts don't pass that comparison, since the ledger makes them. A run that was made again still had its payout declined, or left to an operator after a crash, and the next run paid the pending one's money again.
+Now such a payout is held for one search. If the gateway has its id with another amount, the ledger gives the reservation back and books the gateway's payout under that id, and the run counts the seller as `id_taken`.
 
-A payout run's own payouts don't pass that comparison. One that reuses the id of a pending payout that nobody sent again is still declined by its leader, or left to an operator after a crash.
+**Cost.** Until `--finish` each payout costs one more search. A run's payout can change its `amount` once, while it is pending.
+
+**Test.** The suite `early-resend`; the planted bug `reuse-lost-id`; `RepeatedRunTest`.

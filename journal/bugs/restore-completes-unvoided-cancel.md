@@ -9,4 +9,7 @@
 **Fix.** None is possible. In a second history the order completed, and its cancel was refused with 409. The gateway has the same captures in both, and the client sends the same two requests again.
 Undoing the order would refund goods that have shipped. Completing it leaves books that agree with the gateway, and tells the client so.
 
-**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftStands` is expected to fail.
+Two ways of leaving a trace were weighed, and neither was built. A cancel could go unanswered until its void has left, but every read would have to hide it too, and no order could be canceled in an outage of the gateway.
+Or a cancel could be refused once a capture may have left, which for an automatic order is from its start. Neither helps an order that is undone by its timeout.
+
+**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftStands` is expected to fail. `butLeavesTheSameRecordAsOneThatCameTooLate` plays both histories, and finds the gateway's two records equal.

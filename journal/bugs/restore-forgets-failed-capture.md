@@ -10,4 +10,7 @@
 
 **Test.** The suite `lost-history`, which compares each seller's balance with the gateway's record.
 
-**Not fixed** with an adapter that serves no failure rows, for a checkout that was final in the backup: nothing then points at it among all the sales there are.
+**With an adapter that serves no failure rows,** `recover` also booked a lost refund or payout from its row, although it had failed since. Each such row is now searched for before the resume: `LostFailuresTest.oneThatNobodySendsAgainCostsItsSellerNothing`.
+
+**It is open** with such an adapter for a capture, refund or payout that had succeeded in the backup. Nothing points at it, and no time bounds a failure, so a restore would have to read every operation in the history by its id, before it could pay any seller.
+At the 256 searches that a leader keeps in flight, and 100 ms each, that is over four days for a billion of them on one shard. It wasn't built. `LostFailuresTest.andWithoutOne` is expected to fail.

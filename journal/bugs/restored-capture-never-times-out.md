@@ -2,10 +2,11 @@
 
 **Found by** a model-run test of the fixes to restores.
 
-**How it shows.** A hold is captured after the backup, and a capture stays pending at the gateway. The restored order isn't given up after its `timeout_s`.
+**How it showed.** A hold was captured after the backup, and a capture stayed pending at the gateway. The restored order wasn't given up after its `timeout_s`.
 
-**Cause.** `Reinstatement.captureOrUndo` notes that the capture was asked for, and leaves the deadline at the hold's end.
+**Cause.** `Reinstatement.captureOrUndo` noted that the capture was asked for, and left the deadline at the hold's end.
 
-**It is open,** and no fix has been tried. The deadline should start at the resume, since one that started at the look-up could pass while the operator still waits.
+**Fix.** The deadline starts at the look-up. The first guess was that it must start at the resume, since it can pass while the operator still waits. But the capture has then been pending
+for longer than `timeout_s`, so the lost cluster would have given it up too. The void still waits for the resume.
 
-**Test.** `ResentTooSoonTest.aCaptureThatStaysPendingIsGivenUp` is expected to fail.
+**Test.** `ResentTooSoonTest.aCaptureThatStaysPendingIsGivenUp`.

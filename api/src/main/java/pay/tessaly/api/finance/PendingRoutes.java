@@ -8,6 +8,7 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -29,21 +30,21 @@ public final class PendingRoutes {
     private static void release(Exchange exchange) {
         String id = exchange.id(3, "id");
         String seller = exchange.id(5, "seller");
-        exchange.requireLevel(FeatureLevel.V0_3);
-        exchange.read(
-                exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, Query.Until.NOW, 0), found -> {
-                    requireDeferredSale(Checkout.read(id, found), seller);
-                    exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
-                        if (!answer.flag()) {
-                            // An earlier copy of the command may yet arrive behind the sale.
-                            throw new Problem(
-                                    504,
-                                    "outcome_unknown",
-                                    "the leg's sale is on its way to the ledger; send it again");
-                        }
-                        exchange.json(200, json -> view(Funds.read(answer), json));
-                    });
-                });
+        boolean hasResumed = RecoveryStage.of(exchange.placement()).hasResumed();
+        exchange.requireLevel(hasResumed ? FeatureLevel.V0_3 : FeatureLevel.V0_4);
+        Query.Until until =
+                exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4) ? Query.Until.KNOWN : Query.Until.NOW;
+        exchange.read(exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, until, 0), found -> {
+            requireDeferredSale(Checkout.read(id, found), seller);
+            exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
+                if (!answer.flag()) {
+                    // An earlier copy of the command may yet arrive behind the sale.
+                    throw new Problem(
+                            504, "outcome_unknown", "the leg's sale is on its way to the ledger; send it again");
+                }
+                exchange.json(200, json -> view(Funds.read(answer), json));
+            });
+        });
     }
 
     private static void requireDeferredSale(Checkout checkout, String seller) {

@@ -366,7 +366,7 @@ schemas:
       stage: {$ref: RecoveryStage}
       can_resume: {type: boolean}
       can_fail: {type: boolean}
-      looking_up_count: {type: integer, minimum: 0, description: Checkouts whose record at the gateway has yet to be read.}
+      looking_up_count: {type: integer, minimum: 0, description: Payments whose record at the gateway has yet to be read.}
       next: {type: string, description: 'If more may be unsent, the `after` of the next page.'}
       unsent_count: {$ref: Count}
       unsent:

@@ -133,7 +133,14 @@ public abstract class SagaLeader implements LeaderRole {
 
     void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
-            watches.answer(find, reply);
+            Answer doubt = find.until() == Query.Until.KNOWN && recovery != null
+                    ? recovery.refusalUnlessKnown(find.key())
+                    : null;
+            if (doubt == null) {
+                watches.answer(find, reply);
+            } else {
+                reply.accept(doubt);
+            }
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else if (query instanceof Query.Cut cut) {

@@ -24,14 +24,16 @@ public sealed interface Query extends Encodable {
         AUTHORIZED,
         FINAL,
         /** Authorized, or waiting for its shopper. Release 0.2 lacks it. */
-        ACTION;
+        ACTION,
+        /** Like {@link #NOW}, but a checkout that a restore has left in doubt is refused. Since V0_4. */
+        KNOWN;
 
         static final List<Until> ALL = List.of(values());
 
         @Override
         public boolean test(Saga saga) {
             return switch (this) {
-                case NOW -> true;
+                case NOW, KNOWN -> true;
                 case AUTHORIZED ->
                     !(saga instanceof Checkout checkout) || checkout.phase() != Checkout.Phase.AUTHORIZING;
                 case ACTION -> AUTHORIZED.test(saga) || (saga instanceof Checkout checkout && checkout.awaitsShopper());

@@ -21,7 +21,8 @@ import pay.tessaly.money.saga.Saga;
 
 /**
  * Keeps each call from the {@link CallDispatcher} until the gateway shows its operation, or an operator resumes the cluster.
- * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup.
+ * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup. Until the last
+ * stage a payout is still held for one search, since a run's has not been compared with the gateway's.
  */
 final class HeldCalls {
     private static final long SEARCH_AGAIN_MS = 5000;
@@ -30,6 +31,7 @@ final class HeldCalls {
     private final Leader leader;
     private final CallDispatcher dispatcher;
     private final Searches searches;
+    private final LostTransfers lostTransfers;
     private final Predicate<OperationRef> isOutdated;
     private final Map<OperationRef, GatewayCall> held = new LinkedHashMap<>();
 
@@ -42,16 +44,21 @@ final class HeldCalls {
     /** Those whose end is proposed. They are never sent. */
     private final Set<OperationRef> ending = new HashSet<>();
 
+    /** Those that are handed over only once what the gateway shows has been dealt with. */
+    private final Set<OperationRef> examining = new HashSet<>();
+
     HeldCalls(
             Reactor reactor,
             Leader leader,
             CallDispatcher dispatcher,
             Searches searches,
+            LostTransfers lostTransfers,
             Predicate<OperationRef> isOutdated) {
         this.reactor = reactor;
         this.leader = leader;
         this.dispatcher = dispatcher;
         this.searches = searches;
+        this.lostTransfers = lostTransfers;
         this.isOutdated = isOutdated;
     }
 
@@ -62,7 +69,10 @@ final class HeldCalls {
         } else if (isTransfer(ref)) {
             dispatcher.briefings().holdUnsent(ref);
         }
-        if (hasResumed()) {
+        if (ref.kind() == Kind.PAYOUT && lostTransfers.mayBeForgotten() && hasResumed()) {
+            examining.add(ref);
+        }
+        if (hasResumed() && !examining.contains(ref)) {
             handOver(call);
         } else {
             held.put(ref, call);
@@ -74,7 +84,13 @@ final class HeldCalls {
     private void search(GatewayCall call) {
         OperationRef ref = call.ref();
         searches.find(ref, () -> held.containsKey(ref) && !ending.contains(ref), result -> {
-            if (!result.operations().isEmpty()) {
+            if (isTransfer(ref) && !result.operations().isEmpty()) {
+                examining.add(ref);
+                lostTransfers.examine(
+                        call, result.operations(), () -> call.equals(held.get(ref)), () -> handOver(call));
+                return;
+            }
+            if (!result.operations().isEmpty() || hasResumed()) {
                 handOver(call);
                 return;
             }
@@ -90,7 +106,7 @@ final class HeldCalls {
 
     /** A late fact has lowered the call's amount. */
     void withdrawIfOutdated(OperationRef ref) {
-        if (provedUnsent.contains(ref) && isOutdated.test(ref)) {
+        if (provedUnsent.contains(ref) && !examining.contains(ref) && isOutdated.test(ref)) {
             end(ref, Outcome.Result.KEY_DEAD);
         }
     }
@@ -124,8 +140,13 @@ final class HeldCalls {
     /** The refunds and payouts that the gateway hasn't shown, in the order of their keys. */
     Stream<GatewayCall> unsent() {
         return held.values().stream()
-                .filter(call -> isTransfer(call.ref()))
+                .filter(call -> isTransfer(call.ref()) && !examining.contains(call.ref()))
                 .sorted(Comparator.comparing(call -> keyOf(call.ref())));
+    }
+
+    /** How many refunds and payouts the resume must still wait for. */
+    int examiningCount() {
+        return hasResumed() ? 0 : examining.size();
     }
 
     /** Fails a refund or payout, if it is proved that it was never made. */
@@ -148,12 +169,13 @@ final class HeldCalls {
         inherited.remove(ref);
         provedUnsent.remove(ref);
         ending.remove(ref);
+        examining.remove(ref);
     }
 
     void tick() {
-        if (!held.isEmpty() && hasResumed()) {
+        if (held.size() > examining.size() && hasResumed()) {
             List.copyOf(held.values()).stream()
-                    .filter(call -> !ending.contains(call.ref()))
+                    .filter(call -> !ending.contains(call.ref()) && !examining.contains(call.ref()))
                     .forEach(this::handOver);
         }
     }

@@ -15,7 +15,7 @@ import pay.tessaly.money.reconcile.Movement;
 
 /** A leader's index of its checkout shard's open breaks that are rows which the books lack. It reads each break once. */
 final class LostRows {
-    private static final int BREAKS_A_TURN = 2000;
+    static final int BREAKS_A_TURN = 2000;
 
     private final Breaks breaks;
     private final Consumer<String> onCheckout;

@@ -38,6 +38,7 @@ public final class Recovery {
     private final Gateway gateway;
     private final SincePromotion sincePromotion;
     private final Searches searches;
+    private final LostTransfers lostTransfers;
     private final HeldCalls held;
     private final @Nullable DoubtedCheckouts doubted;
 
@@ -57,7 +58,8 @@ public final class Recovery {
         this.gateway = gateway;
         sincePromotion = new SincePromotion(reactor, gateway);
         searches = new Searches(reactor, leader, gateway, sincePromotion);
-        held = new HeldCalls(reactor, leader, dispatcher, searches, this::isOutdated);
+        lostTransfers = new LostTransfers(reactor, leader, sagas, gateway, feed, searches);
+        held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
                         reactor, leader, shard, feed, searches, sincePromotion, call -> held.add(call, false))
@@ -132,7 +134,7 @@ public final class Recovery {
             when doubted != null && doubted.count() > MAX_DOUBTED && sagas.find(resent.subject()) == null ->
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");
             case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) ->
-                refusal(refund.subject(), _ -> false);
+                refusalUnlessKnown(refund.subject());
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
@@ -141,9 +143,14 @@ public final class Recovery {
                                 && checkout.perLeg() == null
                                 && checkout.awaitsCaptureRequest());
             case CheckoutCommand.CaptureLeg leg -> refusal(leg.id(), checkout -> checkout.awaitsCallOn(leg.seller()));
-            case CheckoutCommand.CancelLeg leg -> refusal(leg.id(), _ -> false);
+            case CheckoutCommand.CancelLeg leg -> refusalUnlessKnown(leg.id());
             default -> null;
         };
+    }
+
+    /** The answer to a call that is judged by this checkout's state, or null if that can be trusted. */
+    public @Nullable Answer refusalUnlessKnown(String id) {
+        return refusal(id, _ -> false);
     }
 
     /** A new capture may be of a leg whose cancel has yet to be sent again. */
@@ -185,7 +192,7 @@ public final class Recovery {
                         .filter(each -> each.key().compareTo(afterKey) > 0)
                         .limit(RecoveryStatus.MAX_LISTED)
                         .toList(),
-                doubted == null ? 0 : doubted.count());
+                (doubted == null ? 0 : doubted.count()) + held.examiningCount() + lostTransfers.count());
     }
 
     /** Null while the leader is still reading its breaks. */
@@ -224,6 +231,7 @@ public final class Recovery {
         sincePromotion.tick();
         searches.proceed();
         held.tick();
+        lostTransfers.tick();
         if (doubted != null) {
             doubted.tick();
         }

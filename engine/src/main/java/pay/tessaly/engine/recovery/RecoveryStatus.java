@@ -12,7 +12,7 @@ import pay.tessaly.money.saga.OperationRef;
  * @param sincePromotionMs at least this long has passed since the promotion
  * @param unsent how many open refunds and payouts the gateway hasn't shown
  * @param listed a page of those, in the order of their keys
- * @param lookingUp how many checkouts wait for their record at the gateway to be read
+ * @param lookingUp how many payments wait for their record at the gateway to be read
  */
 public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> listed, int lookingUp)
         implements Encodable {

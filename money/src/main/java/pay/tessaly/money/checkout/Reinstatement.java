@@ -34,7 +34,10 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         Trace voiding = find(Kind.VOID, NO_LEG);
         steps().skipsVoidKeys = voiding == null;
         if (checkout.awaitsShopper() && traces.stream().allMatch(each -> each.equals(hold))) {
-            // The wait has its own rules for how the shopper did.
+            // The wait has its own rules for a pass. A failure that came too late would have been followed by a void.
+            if (hold != null && hold.status() == Trace.Status.DECLINED) {
+                settleHold();
+            }
             return;
         }
         if (authorization.isOpen() && hold == null) {
@@ -63,8 +66,14 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 .filter(each -> each.ref().kind() == Kind.VOID || each.ref().kind() == Kind.REVERSAL)
                 .findFirst()
                 .orElse(null);
-        checkout.captureAsked |=
-                checkout.order().manualCapture() && legs().anyMatch(leg -> find(Kind.CAPTURE, leg) != null);
+        if (checkout.order().manualCapture()
+                && !checkout.captureAsked
+                && legs().anyMatch(leg -> find(Kind.CAPTURE, leg) != null)) {
+            // The lost cluster's clock for this capture began earlier, so this never gives up sooner than it would
+            // have.
+            checkout.captureAsked = true;
+            checkout.deadlineMs = context.nowMs() + checkout.order().timeoutS() * 1000L;
+        }
         if (sign != null || checkout.phase() == Phase.UNDOING) {
             undo(sign == null ? checkout.reason() : reasonOf(sign));
         } else if (!checkout.awaitsCaptureRequest() && !legs().allMatch(this::isCapturedOrPending)) {
@@ -144,7 +153,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
         boolean isVoided = find(Kind.VOID, NO_LEG) != null;
         if (hold != null && (isVoided || hold.status() != Trace.Status.PENDING)) {
-            authorization.settle(hold.outcome(authorization.attempt()), context.nowMs());
+            // A challenge that a void has declined was given up before that, and so has no code.
+            Trace told = isVoided ? hold.withoutDeclineCode() : hold;
+            authorization.settle(told.outcome(authorization.attempt()), context.nowMs());
         } else if (hold == null) {
             authorization.settle(unmade(Kind.AUTHORIZATION, NO_LEG, Outcome.Result.DECLINED), context.nowMs());
         }

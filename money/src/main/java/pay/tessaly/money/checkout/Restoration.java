@@ -9,6 +9,7 @@ import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -181,22 +182,38 @@ public final class Restoration implements Encodable {
                 asked.checkout(), asked.id(), sold.seller(), asked.amount(), asked.note());
         long unrefunded = sold.split().amount()
                 - shard.refundable().find(checkout.key(), sold.seller()).refundedByClient();
-        if (shard.find(Saga.key(asked.checkout(), asked.id())) != null || asked.amount() > unrefunded) {
-            return shard.refunding().ask(named, false, context);
-        }
         String currency = checkout.order().currency();
         var trace = new Trace(asked.firstAttempt(), shown.operation(), shown.status(), asked.amount(), "", "");
+        Saga known = shard.find(Saga.key(asked.checkout(), asked.id()));
+        if (known instanceof Refund refund
+                && refund.step().isOpen()
+                && refund.split().amount() == asked.amount()
+                && trace.wasMade()
+                && isDeclined(trace, currency)) {
+            settleAsMade(refund, trace, context);
+            return refund;
+        }
+        if (known != null || asked.amount() > unrefunded) {
+            return shard.refunding().ask(named, false, context);
+        }
         boolean wasMade = trace.wasMade() || failedLate(trace, currency, context.nowMs());
         shard.clawbacks().makeRoom(checkout, leg, asked.amount(), context);
         Reply started = shard.refunding().ask(named, false, context);
         if (wasMade && started instanceof Refund refund) {
-            refund.settle(trace.asMade().outcome(1), shard.refundable(), context);
-            shard.refunds().changed(refund, context.effects());
-            bookFailure(isDeclined(trace, currency), trace, currency, context.nowMs());
+            settleAsMade(refund, trace, context);
         } else {
             shard.clawbacks().review(checkout.key(), sold.seller(), context);
         }
         return started;
+    }
+
+    /** A decline that is saved already came after the success, and is booked as its failure. */
+    private void settleAsMade(Refund refund, Trace trace, Context context) {
+        Outcome made = trace.asMade().outcome(refund.step().attempt());
+        refund.settle(made, shard.refundable(), context);
+        context.effects().settled(made.ref());
+        shard.refunds().changed(refund, context.effects());
+        bookFailure(isDeclined(trace, refund.currency()), trace, refund.currency(), context.nowMs());
     }
 
     /** Nothing is written for a shard that was never restored. What follows it never starts with a negative number. */

@@ -34,6 +34,10 @@ public record Trace(OperationRef ref, String operation, Status status, long amou
         return new Trace(ref, operation, Status.DECLINED, amount, reason, declineCode);
     }
 
+    Trace withoutDeclineCode() {
+        return new Trace(ref, operation, status, amount, reason, "");
+    }
+
     /** The outcome that the lost cluster got. Not for a pending one. */
     Outcome outcome(int attempt) {
         var of = new OperationRef(ref.kind(), ref.owner(), ref.part(), attempt);

@@ -152,15 +152,28 @@ public final class Sweeps implements Encodable {
 
     /** Must follow each outcome of any payout. */
     public void settled(Payout payout) {
+        if (payout.isFinal()) {
+            end(payout, payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED);
+        }
+    }
+
+    /** A payout that a restore had forgotten turns out to have this one's id. Returns whether this one was a run's. */
+    public boolean giveWay(Payout payout) {
+        return end(payout, Fate.ID_TAKEN);
+    }
+
+    private boolean end(Payout payout, Fate fate) {
         String id = Saga.idOf(payout.key());
         Sweep sweep = id.startsWith(Run.PAYOUT_PREFIX) ? open.get(id.substring(Run.PAYOUT_PREFIX.length())) : null;
-        if (sweep != null && payout.isFinal() && sweep.pending.remove(Saga.ownerOf(payout.key()))) {
-            sweep.progress.settle(payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED, payout.amount());
-            if (!payout.step().hasSucceeded()) {
-                note(sweep, new Unpaid(Saga.ownerOf(payout.key()), Fate.DECLINED, payout.amount()));
-            }
-            fileIfOver(sweep);
+        if (sweep == null || !sweep.pending.remove(Saga.ownerOf(payout.key()))) {
+            return false;
         }
+        sweep.progress.settle(fate, payout.amount());
+        if (fate != Fate.PAID) {
+            note(sweep, new Unpaid(Saga.ownerOf(payout.key()), fate, payout.amount()));
+        }
+        fileIfOver(sweep);
+        return true;
     }
 
     private void note(Sweep sweep, Unpaid seller) {

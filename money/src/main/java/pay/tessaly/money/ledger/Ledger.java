@@ -136,6 +136,10 @@ public final class Ledger implements SagaStateMachine {
 
     private Reply book(LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
         String key = Saga.key(taken.seller(), taken.id());
+        Payout open = payouts.findOpen(key);
+        if (open != null && open.currency().equals(taken.currency())) {
+            amend(open, taken, paidAs, nowMs, effects);
+        }
         if (payouts.find(key) != null || (forgotten != null && forgotten.breakOf(key) != null)) {
             return payOut(taken, false, nowMs, effects);
         }
@@ -143,10 +147,36 @@ public final class Ledger implements SagaStateMachine {
             bookPaid(taken, paidAs, nowMs, effects);
             return payouts.show(key);
         }
+        return save(taken, reopen(taken, nowMs, effects), effects);
+    }
+
+    private Payout reopen(LedgerCommand.PayOut taken, long nowMs, Effects effects) {
         Payout payout = new Payout(taken.seller(), taken.id(), taken.currency(), taken.amount(), nowMs);
         payout.reserve(journal);
         payout.forEachOpenCall(effects::opened);
-        return save(taken, payout, effects);
+        return payout;
+    }
+
+    /**
+     * A run that is made again has its id used for whatever the balance is by then, and gives way to the payout that the
+     * gateway has. One that is declined by now may have been paid first, which is then booked with its failure.
+     */
+    private void amend(Payout open, LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
+        var ref = new OperationRef(
+                OperationRef.Kind.PAYOUT,
+                taken.seller(),
+                taken.id(),
+                open.step().attempt());
+        if (open.amount() != taken.amount()) {
+            if (finance.sweeps().giveWay(open)) {
+                open.settle(new Outcome(ref, Outcome.Result.DECLINED, ""), journal, nowMs, effects);
+                effects.settled(ref);
+                payouts.changed(reopen(taken, nowMs, effects), effects);
+            }
+        } else if (declines.contains(taken.seller(), paidAs, taken.currency(), taken.amount())) {
+            settle(open, new Outcome(ref, Outcome.Result.SUCCEEDED, paidAs), nowMs, effects);
+            declines.failed(ref, paidAs, taken.currency(), taken.amount(), nowMs);
+        }
     }
 
     public void findForgottenPayoutsWith(Forgotten finder) {
@@ -182,13 +212,19 @@ public final class Ledger implements SagaStateMachine {
     private Reply settle(Outcome outcome, long nowMs, Effects effects) {
         Payout payout =
                 payouts.findOpen(Saga.key(outcome.ref().owner(), outcome.ref().part()));
-        if (payout != null && payout.settle(judge(outcome, payout, nowMs), journal, nowMs, effects)) {
+        if (payout != null) {
+            settle(payout, judge(outcome, payout, nowMs), nowMs, effects);
+        }
+        return Verdict.OK;
+    }
+
+    private void settle(Payout payout, Outcome outcome, long nowMs, Effects effects) {
+        if (payout.settle(outcome, journal, nowMs, effects)) {
             markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
             finance.sweeps().settled(payout);
         }
-        return Verdict.OK;
     }
 
     private Outcome judge(Outcome outcome, Payout payout, long nowMs) {

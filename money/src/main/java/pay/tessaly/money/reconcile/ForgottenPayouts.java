@@ -36,7 +36,7 @@ final class ForgottenPayouts implements Ledger.Forgotten {
         return found == null ? null : found.id();
     }
 
-    /** Its returns are booked in the same step, so it never reads as paid. The breaks close when these records are matched. */
+    /** Its returns and failure are booked in the same step, so it never reads as paid. The breaks close when these records are matched. */
     @Override
     public @Nullable Reply adopt(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         String key = Saga.key(asked.seller(), asked.id());
@@ -51,6 +51,9 @@ final class ForgottenPayouts implements Ledger.Forgotten {
         ledger.bookPaid(asked, row.id(), nowMs, effects);
         for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
             reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);
+        }
+        if (ledger.declines().contains(asked.seller(), row.id(), row.currency(), row.amount())) {
+            ledger.declines().failed(asked.firstAttempt(), row.id(), row.currency(), row.amount(), nowMs);
         }
         return ledger.find(key);
     }

@@ -115,7 +115,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         this(id, type, currency, amount, parent, "");
     }
 
-    static Movement failureOf(Decline decline) {
+    public static Movement failureOf(Decline decline) {
         Type type = requireNonNull(Type.failureOf(decline.ref().kind()));
         return new Movement(decline.operation(), type, decline.currency(), decline.amount(), decline.operation());
     }

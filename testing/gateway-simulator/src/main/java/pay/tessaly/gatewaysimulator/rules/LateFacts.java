@@ -60,7 +60,10 @@ record LateFacts(Worker worker, Callbacks callbacks) {
 
     /** Its row stays in the feed, and its failure gets one too. */
     Response failLate(Request request) {
-        return act(request, Set.of(OperationType.CAPTURE, OperationType.REFUND), (operation, part) -> {
+        Set<OperationType> types = ControlApi.body(request, Choice.class).operation == null
+                ? Set.of(OperationType.CAPTURE, OperationType.REFUND)
+                : Set.of(OperationType.CAPTURE, OperationType.REFUND, OperationType.PAYOUT);
+        return act(request, types, (operation, part) -> {
             if (part != null) {
                 throw Refusal.badRequest("an operation fails whole, so give no amount");
             }

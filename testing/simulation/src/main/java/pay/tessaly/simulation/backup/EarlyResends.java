@@ -51,8 +51,7 @@ public final class EarlyResends extends RestoreScenario {
         expect(client.await("PUT", PAYOUT + "?wait=1", AMOUNT), "status", "pending");
         world.gateway().setWeather(Weather.INSTANT);
         world.machines().forEach(Machine::kill);
-        RestoreSteps steps = new RestoreSteps(world);
-        steps.startAndPromote(copy, backup);
+        RestoreSteps steps = restoreAndPromote(copy, backup);
         submit("refunded", "b", MANUAL);
         submit("covering", "d", "");
         expect(client.await("PUT", PENDING_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
@@ -62,8 +61,9 @@ public final class EarlyResends extends RestoreScenario {
         resendUntilThePayoutIsBooked();
         // A payout run that is made again uses its id for whatever the balance is by then.
         expect(client.await("PUT", RUN_PAYOUT, AMOUNT.replace("300", "200")), "code", "id_reused");
-        steps.resume("{}");
-        steps.await("can_fail");
+        resume(steps);
+        // Its checkout is known from the gateway's record, although the capture has yet to be sent again.
+        expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         client.await("POST", "/v1/checkouts/refunded/capture?wait=3", "");
         expect(client.await("PUT", REFUND + "?wait=3", PART), "status", "succeeded");
         expect(client.await("PUT", "/v1/sellers/a/payouts/new", AMOUNT), "reason", "insufficient_funds");
@@ -80,7 +80,16 @@ public final class EarlyResends extends RestoreScenario {
 
         expect(client.await("GET", RUN_PAYOUT, ""), "status", "paid");
         world.time().passMs(RESEND_MS);
-        expect(client.await("GET", PENDING_PAYOUT + "?wait=60", ""), "status", "paid");
+        expect(client.await("GET", PENDING_PAYOUT, ""), "status", "paid");
+        List<String> transfers = world.gateway().operations().stream()
+                .filter(each -> each.payout() != null || each.refund() != null)
+                .map(each -> each.type().label() + ' ' + each.seller() + ' ' + each.amount())
+                .sorted()
+                .toList();
+        Violation.unless(
+                transfers.equals(List.of("payout a 300", "payout b 300", "payout d 300", "refund b 400")),
+                "the gateway made %s",
+                transfers);
     }
 
     private void retryAnOldCallbackWhileSearchesFail() {
@@ -121,12 +130,22 @@ public final class EarlyResends extends RestoreScenario {
             client.call("PUT", PAYOUT, AMOUNT, reply -> latest.put(PAYOUT, reply));
             client.call("PUT", REFUND, PART, reply -> latest.put(REFUND, reply));
             world.time().passMs(1000);
-            latest.forEach((path, reply) -> Violation.unless(
-                    reply.isRetriable() || isPaid(reply) || reply.text("status").matches("pending|succeeded"),
-                    "the gateway made this one: %s",
-                    reply));
+            new TreeMap<>(latest)
+                    .forEach((path, reply) -> Violation.unless(
+                            reply.isRetriable() || (path.equals(PAYOUT) ? isPaid(reply) : isBookedRefund(reply)),
+                            "the gateway made this one: %s",
+                            reply));
         } while (world.time().nowMs() < startMs + RESEND_MS
                 || latest.values().stream().noneMatch(EarlyResends::isPaid));
+    }
+
+    /** It is pending while its entries are on their way to the ledger, and only once its checkout has been looked up. */
+    private boolean isBookedRefund(Reply reply) {
+        return reply.text("status").matches("pending|succeeded")
+                && client.await("GET", "/v1/checkouts/refunded?wait=3", "")
+                        .text("status")
+                        .equals("completed")
+                && client.await("GET", REFUND + "?wait=3", "").text("status").equals("succeeded");
     }
 
     private static boolean isPaid(Reply reply) {

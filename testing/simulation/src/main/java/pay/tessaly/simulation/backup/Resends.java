@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.backup;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,29 +39,59 @@ public final class Resends extends RestoreScenario {
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(30_000);
         world.machines().forEach(Machine::kill);
-        RestoreSteps steps = new RestoreSteps(world);
-        steps.startAndPromote(copy, backup);
+        Set<String> authorized = owners(OperationType.AUTHORIZATION);
+        Set<String> halfMade = new HashSet<>(authorized);
+        halfMade.removeAll(owners(OperationType.CAPTURE));
+        RestoreSteps steps = restoreAndPromote(copy, backup);
         paths("done").forEach(path -> submit(path, 2));
 
         // The searches take longer than the timeouts, also once the lost cluster's last request is outwaited.
         world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        List<Reply> cancels = new ArrayList<>();
         paths("done").stream()
                 .limit(CHECKOUTS / 2)
-                .forEach(path -> client.insist("POST", path + "/cancel", "", _ -> {}));
+                .forEach(path -> client.insist("POST", path + "/cancel", "", cancels::add));
         world.time().passMs(SETTLE_MS + 15_000);
         world.gateway().setWeather(Weather.INSTANT);
-        Set<String> halfMade = owners(OperationType.AUTHORIZATION);
-        halfMade.removeAll(owners(OperationType.CAPTURE));
-        steps.resume("{}");
+        for (String path : paths("spoiled").subList(0, CHECKOUTS / 2)) {
+            Reply reply = client.await("PUT", path, order(900));
+            Violation.unless(
+                    authorized.contains(path)
+                            ? reply.isSuccess()
+                            : reply.text("code").equals("never_made"),
+                    "before the resume, only what the gateway shows is booked: %s",
+                    reply);
+        }
+        resume(steps);
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(SETTLE_MS);
-        for (String kind : List.of("done", "spoiled")) {
-            for (String path : paths(kind)) {
-                String status = status(path);
-                String due = halfMade.contains(path) ? "compensated" : "completed";
-                Violation.unless(status.equals(due), "%s is %s a minute after the resume", path, status);
+        Violation.unless(
+                cancels.size() == CHECKOUTS / 2
+                        && cancels.stream().allMatch(reply -> reply.text("code").equals("already_completed")),
+                "each cancel came too late: %s",
+                cancels);
+        paths("done").forEach(path -> require(path, "completed ", "authorization capture refund"));
+        for (String path : paths("spoiled")) {
+            if (halfMade.contains(path)) {
+                require(path, "compensated timed_out", "authorization void");
+            } else {
+                require(path, "completed ", "authorization capture");
             }
         }
+    }
+
+    private void require(String path, String outcome, String operations) {
+        Reply reply = client.await("GET", path, "");
+        String made = world.gateway().operations().stream()
+                .filter(each -> path.equals("/v1/checkouts/" + each.checkout()))
+                .map(each -> each.type().label())
+                .sorted()
+                .collect(Collectors.joining(" "));
+        Violation.unless(
+                outcome.equals(reply.text("status") + ' ' + reply.text("reason")) && made.equals(operations),
+                "a minute after the resume, the gateway has %s for %s",
+                made,
+                reply);
     }
 
     private Set<String> owners(OperationType type) {
@@ -76,11 +107,14 @@ public final class Resends extends RestoreScenario {
                 .toList();
     }
 
-    private void submit(String path, int timeoutS) {
-        String body = """
+    private static String order(int timeoutS) {
+        return """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok", "timeout_s": %d,
                  "legs": [{"seller": "a", "amount": 1000}]}""".formatted(timeoutS);
-        Reply reply = client.await("PUT", path, body);
+    }
+
+    private void submit(String path, int timeoutS) {
+        Reply reply = client.await("PUT", path, order(timeoutS));
         Violation.unless(reply.isSuccess(), "a write failed: %s", reply);
     }
 

@@ -78,6 +78,16 @@ record RestoreSteps(World world) {
         return require("resume", body);
     }
 
+    /** Gives the status of a verification. Leaders may still be moving to their places, and each new one starts again. */
+    String verify() {
+        String status = "running";
+        for (int polls = 0; polls < 20 && status.equals("running"); polls++) {
+            world.time().passMs(500);
+            status = world.client().await("PUT", "/v1/verifications/v", "{}").text("status");
+        }
+        return status;
+    }
+
     /** It also waits for every node to hear of the step. */
     Reply require(String step, String body) {
         Reply reply = world.client().await("POST", "/v1/restore/" + step, body);

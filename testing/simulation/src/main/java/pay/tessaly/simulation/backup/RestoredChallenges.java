@@ -14,12 +14,14 @@ import pay.tessaly.simulation.world.World;
 
 /** Shoppers who waited in the backup, and whose time is up by the restore. One who was charged meanwhile must stay so. */
 public final class RestoredChallenges extends RestoreScenario {
+    private static final long ENDED_MS = 90_000;
+
     private final Map<String, String> pages = new HashMap<>();
 
     public RestoredChallenges(World world) {
         super(world);
         world.gateway().setWeather(Weather.INSTANT);
-        for (String id : List.of("charged", "shipped", "late", "gone", "canceled")) {
+        for (String id : List.of("charged", "shipped", "late", "gone", "canceled", "failed")) {
             String order = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok_3ds", "capture": "%s",
              "three_d_secure": {"return_url": "shop://back"}, "legs": [{"seller": "a", "amount": 5}]}""".formatted(id.equals("shipped") ? "manual" : "automatic");
@@ -39,20 +41,26 @@ public final class RestoredChallenges extends RestoreScenario {
         expect("shipped", "completed");
 
         world.client().await("POST", "/v1/checkouts/canceled/cancel?wait=5", "");
+        world.gateway().control("POST", pages.get("failed") + "/fail", "");
+        expect("failed", "compensated authorization_declined authentication_failed");
+        expect("canceled", "compensated canceled");
         world.machines().forEach(Machine::kill);
         world.time().passMs(3_600_000);
         pass("late");
-        RestoreSteps steps = new RestoreSteps(world);
-        steps.startAndPromote(copy, backup);
+        RestoreSteps steps = restoreAndPromote(copy, backup);
+        long dueMs = world.time().nowMs() + ENDED_MS;
         steps.await("can_resume");
         expect("charged", "completed");
         expect("shipped", "completed");
-        steps.resume("{}");
-        expect("late", "compensated");
-        expect("gone", "compensated");
-        String reason =
-                world.client().get("/v1/checkouts/canceled").path("reason").asString();
-        Violation.unless(reason.equals("canceled"), "a canceled one came back as %s", reason);
+        expect("canceled", "compensated canceled");
+        expect("failed", "compensated authorization_declined authentication_failed");
+        resume(steps);
+        expect("late", "compensated timed_out");
+        expect("gone", "compensated timed_out");
+        Violation.unless(
+                world.time().nowMs() <= dueMs,
+                "they ended %d ms late",
+                world.time().nowMs() - dueMs);
 
         List<String> made = world.gateway().operations().stream()
                 .filter(each -> each.type() != OperationType.AUTHORIZATION)
@@ -69,8 +77,9 @@ public final class RestoredChallenges extends RestoreScenario {
         world.gateway().control("POST", pages.get(id) + "/pass", "");
     }
 
-    private void expect(String id, String status) {
+    private void expect(String id, String outcome) {
         Reply reply = world.client().await("GET", "/v1/checkouts/" + id + "?wait=9", "");
-        Violation.unless(reply.text("status").equals(status), "it should be %s: %s", status, reply);
+        String shown = String.join(" ", reply.text("status"), reply.text("reason"), reply.text("decline_code"));
+        Violation.unless(shown.strip().equals(outcome), "it should be %s: %s", outcome, reply);
     }
 }

@@ -24,6 +24,7 @@ public final class RestoredLegs extends RestoreScenario {
     private static final List<String> HOLDS = List.of("resent", "forgotten", "half", "swept", "expired", "delayed");
     private static final Response NOTHING_FOUND =
             new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8));
+    private static final long LOOKED_UP_MS = 70_000;
     private static final long WEEK_MS = 7 * 86_400_000L;
 
     public RestoredLegs(World world) {
@@ -54,33 +55,31 @@ public final class RestoredLegs extends RestoreScenario {
         world.machines().forEach(Machine::kill);
         world.time().passMs(2 * 86_400_000);
         world.gateway().intercept(request -> request.target().contains(":c:delayed:") ? NOTHING_FOUND : null);
-        RestoreSteps steps = new RestoreSteps(world);
-        steps.startAndPromote(copy, backup);
+        RestoreSteps steps = restoreAndPromote(copy, backup);
 
         // This one's capture was held up, and shows only after the first searches.
         world.time().afterMs(30_000, () -> world.gateway().intercept(_ -> null));
-        List<Reply> sweptEarly = new ArrayList<>();
-        client.insist("POST", "/v1/checkouts/delayed/capture", "", sweptEarly::add);
-
-        steps.await("can_resume");
-        // Its void is no sign that it was undone.
-        expect(post("resent/legs/a/capture", REDUCED), "/legs/0/status", "captured");
-        expect(post("resent/legs/c/capture", ""), "/legs/2/status", "captured");
-        // This was refused before. The capture that it finds was refunded.
-        post("undone/legs/a/capture", "");
-        expect(client.await("GET", "/v1/checkouts/undone?wait=9", ""), "/status", "compensated");
-        // The restored books show this one as untouched, so a job that sweeps up old holds would take all of it.
-        expect(post("swept/capture", ""), "/code", "captured_per_leg");
-        // A new capture waits for the resume, since its leg may have been canceled.
-        expect(post("half/legs/c/capture", ""), "/code", "never_made");
-        steps.resume("{}");
+        List<Runnable> answers = List.of(
+                // Its void is no sign that it was undone.
+                expectSoon("resent/legs/a/capture", REDUCED, "/legs/0/status", "captured"),
+                expectSoon("resent/legs/c/capture", "", "/legs/2/status", "captured"),
+                // This was refused before. The capture that it finds was refunded.
+                expectSoon("undone/legs/a/capture", "", "/code", "already_compensated"),
+                // The restored books show this one as untouched, so a job that sweeps up old holds would take all of
+                // it.
+                expectSoon("swept/capture", "", "/code", "captured_per_leg"),
+                // A new capture waits for the resume, since its leg may have been canceled.
+                expectSoon("half/legs/c/capture", "", "/code", "never_made"),
+                expectSoon("delayed/capture", "", "/code", "captured_per_leg"));
+        world.time().passMs(LOOKED_UP_MS);
+        answers.forEach(Runnable::run);
+        expect(client.await("GET", "/v1/checkouts/undone", ""), "/status", "compensated");
+        expect(client.await("GET", "/v1/checkouts/undone", ""), "/reason", "capture_declined");
+        resume(steps);
         expect(post("half/legs/c/capture", ""), "/legs/2/status", "captured");
         for (String id : List.of("forgotten", "half")) {
             expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");
         }
-        world.time().passMs(70_000);
-        Violation.unless(!sweptEarly.isEmpty(), "a whole capture still waits for the search");
-        expect(sweptEarly.getFirst(), "/code", "captured_per_leg");
         for (String id : List.of("resent", "forgotten", "swept", "delayed")) {
             expect(post(id + "/legs/b/cancel", ""), "/legs/1/status", "canceled");
         }
@@ -114,6 +113,16 @@ public final class RestoredLegs extends RestoreScenario {
 
     private Reply post(String path, String body) {
         return client.await("POST", "/v1/checkouts/" + path + "?wait=9", body);
+    }
+
+    /** Sends a call from now on. The result checks its first definite answer, which must have come. */
+    private Runnable expectSoon(String path, String body, String pointer, String value) {
+        List<Reply> replies = new ArrayList<>();
+        client.insist("POST", "/v1/checkouts/" + path + "?wait=9", body, replies::add);
+        return () -> {
+            Violation.unless(!replies.isEmpty(), "%s still waits for the search", path);
+            expect(replies.getFirst(), pointer, value);
+        };
     }
 
     private JsonNode legs(String id) {

@@ -90,7 +90,13 @@ final class RestoredOutcomes {
         boolean hasSign = isVoided || traces.stream().anyMatch(RestoredOutcomes::isReversal);
         boolean sameReason = before.path("reason").equals(after.path("reason"));
         boolean ofLegs = before.path("legs").valueStream().allMatch(leg -> legAgrees(leg, after));
+        boolean wasDeclined = before.path("reason").asString("").equals("authorization_declined")
+                && has(traces, OperationType.AUTHORIZATION);
+        boolean sameCode = before.path("decline_code").equals(after.path("decline_code"));
         return ofLegs
+                && (!wasDeclined || (sameReason && sameCode))
+                && (!isSettled(before) || before.has("decline_code") || !after.has("decline_code"))
+                && (!before.has("per_leg") || after.has("per_leg") || !has(traces, OperationType.CAPTURE))
                 && switch (status(before)) {
                     case "completed" -> status(after).equals("completed");
                     case "compensated", "compensating" -> {
@@ -141,8 +147,10 @@ final class RestoredOutcomes {
         String after = status(read(path));
         boolean moved = own.stream().anyMatch(each -> each.status() == OperationStatus.SUCCEEDED);
         boolean readsMoved = Set.of("succeeded", "paid", "returned").contains(after);
+        // One that failed late moved nothing, and is forgotten unless it is sent again.
+        boolean isKept = !before.equals("succeeded") || after.equals(before) || after.equals("404");
         Violation.unless(
-                !after.equals("pending") && (moved ? readsMoved : !readsMoved || !own.isEmpty()),
+                isKept && !after.equals("pending") && (moved ? readsMoved : !readsMoved || !own.isEmpty()),
                 "%s was %s, and is %s, with %s",
                 path,
                 before,

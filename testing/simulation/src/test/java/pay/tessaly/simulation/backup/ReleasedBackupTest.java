@@ -21,10 +21,8 @@ import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** Restores a backup that release 0.2.2 took of a real cluster, with ten sales, a hold, a refund and a payout. */
+/** Restores backups that releases took of real clusters. Each has ten sales, a hold, a refund and a payout. */
 class ReleasedBackupTest {
-    private static final String CURSOR_AT_BACKUP = "M1gyxgYAAoQGpAY";
-    private static final String CURSOR_AFTER_BACKUP = "QeNjfQYAAsAG4QY";
     private static final String SALE = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "ann", "amount": 1000}]}""";
 
@@ -32,8 +30,30 @@ class ReleasedBackupTest {
     private final Client client = world.client();
 
     @Test
-    void restoresWholeAndGoesOn() throws IOException {
-        restore();
+    void thatOfRelease022() throws IOException {
+        restore("0.2.2");
+        assertWholeAndGoingOn("M1gyxgYAAoQGpAY", "QeNjfQYAAsAG4QY");
+    }
+
+    /** It also has what that release added: legs that end alone, pending funds, and a shopper's challenge. */
+    @Test
+    void thatOfRelease030() throws IOException {
+        restore("0.3.0");
+        assertThat(client.get("/v1/checkouts/legs").path("legs").findValuesAsString("status"))
+                .containsExactly("captured", "canceled", "pending");
+        assertThat(payable("cy")).isEqualTo(600);
+        assertThat(status("/v1/checkouts/challenged")).isEqualTo("requires_action");
+        assertThat(status("/v1/checkouts/deferred/legs/flo/funds")).isEqualTo("pending");
+        assertThat(payable("flo")).isZero();
+        assertWholeAndGoingOn("JqFplRYACawFAAAAQgDLAQDLBcPO4_Gx7qIB", "b-etNhYACeEFAAAAQgDLAQCBBsPO4_Gx7qIB");
+
+        assertThat(client.await("POST", "/v1/checkouts/deferred/legs/flo/release", "")
+                        .text("status"))
+                .isEqualTo("released");
+        assertThat(payable("flo")).isEqualTo(900);
+    }
+
+    private void assertWholeAndGoingOn(String cursorAtBackup, String cursorAfterBackup) {
         for (int number = 0; number < 10; number++) {
             assertThat(status("/v1/checkouts/done-" + number)).isEqualTo("completed");
         }
@@ -48,34 +68,27 @@ class ReleasedBackupTest {
         steps.resume("{}");
         assertThat(client.await("PUT", "/v1/checkouts/new?wait=5", SALE).text("status"))
                 .isEqualTo("completed");
-        assertThat(client.get("/v1/journal?after=" + CURSOR_AT_BACKUP).findValuesAsString("checkout"))
+        assertThat(client.get("/v1/journal?after=" + cursorAtBackup).findValuesAsString("checkout"))
                 .containsExactly("new");
-        assertThat(client.await("GET", "/v1/journal?after=" + CURSOR_AFTER_BACKUP, "")
+        assertThat(client.await("GET", "/v1/journal?after=" + cursorAfterBackup, "")
                         .status())
                 .isEqualTo(410);
-        assertThat(verify()).isEqualTo("passed");
-    }
-
-    /** The leaders are still moving to their places, and each new one starts again. */
-    private String verify() {
-        String status = "running";
-        for (int polls = 0; polls < 20 && status.equals("running"); polls++) {
-            world.time().passMs(500);
-            status = client.await("PUT", "/v1/verifications/v", "{}").text("status");
-        }
-        return status;
+        assertThat(steps.verify()).isEqualTo("passed");
     }
 
     /** A cluster is founded first only to give the machines their names and addresses. */
-    private void restore() throws IOException {
+    private void restore(String release) throws IOException {
         world.found();
         world.gateway().setWeather(Weather.INSTANT);
         Placement members = world.placement().orElseThrow();
         world.machines().forEach(Machine::kill);
         Disk backup = MemoryDisk.spare(world.time());
-        try (var zip = new ZipInputStream(Files.newInputStream(Path.of("src/test/resources/backups/0.2.2.zip")))) {
+        Path stored = Path.of("src/test/resources/backups", release + ".zip");
+        try (var zip = new ZipInputStream(Files.newInputStream(stored))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                backup.replace(entry.getName().replace("latest/", ""), zip.readAllBytes());
+                if (!entry.isDirectory()) {
+                    backup.replace(entry.getName().replace("latest/", ""), zip.readAllBytes());
+                }
             }
         }
         new RestoreSteps(world)

@@ -2,17 +2,18 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
 
-/** What a restored cluster gets wrong about requests that are sent again as the manual says. */
+/** Requests that are sent again as the manual says, before the restored cluster has seen all that the lost one did. */
 class ResentTooSoonTest {
     private final Shop shop = new Shop();
 
     @Test
-    @ExpectedToFail(value = "release-refused-for-good-after-restore", withExceptions = AssertionError.class)
     void aReleaseWaitsForItsCheckoutsLookUp() {
         String order = """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok",
@@ -23,12 +24,15 @@ class ResentTooSoonTest {
         shop.restoreAndPromote();
         shop.call("PUT", "/v1/checkouts/c", order);
 
-        assertThat(shop.call("POST", "/v1/checkouts/c/legs/a/release", "").status())
-                .isEqualTo(200);
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().insist("POST", "/v1/checkouts/c/legs/a/release", "", replies::add);
+        shop.steps.await("can_resume");
+        shop.world.time().passMs(5000);
+        assertThat(replies).map(Reply::status).containsExactly(200);
+        assertThat(shop.payable("a")).isEqualTo(1000);
     }
 
     @Test
-    @ExpectedToFail(value = "restored-capture-never-times-out", withExceptions = AssertionError.class)
     void aCaptureThatStaysPendingIsGivenUp() {
         shop.order("c", Shop.MANUAL + "\"timeout_s\": 30,", "a");
         shop.backUp();
@@ -45,14 +49,11 @@ class ResentTooSoonTest {
     }
 
     @Test
-    @ExpectedToFail(value = "returned-refund-reads-failed-after-restore", withExceptions = AssertionError.class)
     void aRefundThatFailedLateStillReadsSucceeded() {
         shop.sell("c", "a");
         shop.backUp();
         shop.refund("c", "a", 100);
-        String refund = shop.made(OperationType.REFUND).getFirst().id();
-        shop.world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + refund + "\"}");
-        shop.world.time().passMs(5000);
+        shop.failLate(OperationType.REFUND);
         shop.restoreAndPromote();
 
         assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");

@@ -18,6 +18,7 @@ import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
 
 /** A small cluster that a test trades on, loses and restores. Every leg is of 1000. */
 final class Shop {
@@ -85,6 +86,29 @@ final class Shop {
                 .id();
         world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture + "\"}");
         world.time().passMs(5000);
+    }
+
+    /** The first operation of this type is declined after all. */
+    void failLate(OperationType type) {
+        String operation = made(type).getFirst().id();
+        world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + operation + "\"}");
+        world.time().passMs(5000);
+    }
+
+    long payable(String seller) {
+        return world.client()
+                .get("/v1/accounts/seller:" + seller + ":payable?currency=USD")
+                .path("balance")
+                .asLong();
+    }
+
+    /** Waits for reconciliation to have judged everything. */
+    void assertBooksAgree() {
+        world.time().passMs(30_000);
+        JsonNode totals = world.client().get("/v1/reconciliation");
+        assertThat(totals.path("open_breaks").asInt()).as("%s", totals).isZero();
+        assertThat(totals.path("totals_match").asBoolean()).as("%s", totals).isTrue();
+        assertThat(steps.verify()).isEqualTo("passed");
     }
 
     List<OperationRecord> made(OperationType type) {

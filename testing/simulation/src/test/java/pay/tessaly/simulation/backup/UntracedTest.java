@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
 
 /** What a restore gets wrong because neither the backup nor any read of the gateway shows it. */
 class UntracedTest {
@@ -55,15 +56,32 @@ class UntracedTest {
     @Test
     @ExpectedToFail(value = "restore-completes-unvoided-cancel", withExceptions = AssertionError.class)
     void aCancelWhoseVoidNeverLeftStands() {
-        shop.backUp();
-        shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
-        shop.order("c", "", "a");
-        shop.world.gateway().intercept(request -> request.method().equals("POST") ? Shop.DOWN : null);
-        shop.post("c/cancel");
+        cancelWhileTheGatewayTakesNoWrites(shop, 0);
         shop.restoreAndPromote();
         shop.order("c", "", "a");
         shop.steps.resume("{}");
 
         assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensated");
+    }
+
+    /** The client sends the same two requests again in both, so whatever a restore does is wrong for one. */
+    @Test
+    void butLeavesTheSameRecordAsOneThatCameTooLate() {
+        Shop twin = new Shop();
+
+        assertThat(cancelWhileTheGatewayTakesNoWrites(shop, 0).text("status")).isEqualTo("compensating");
+        assertThat(cancelWhileTheGatewayTakesNoWrites(twin, 5000).text("code")).isEqualTo("already_completed");
+        assertThat(shop.world.gateway().operations())
+                .hasSize(2)
+                .isEqualTo(twin.world.gateway().operations());
+    }
+
+    private static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop, long afterMs) {
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
+        shop.order("c", "", "a");
+        shop.world.gateway().intercept(request -> request.method().equals("POST") ? Shop.DOWN : null);
+        shop.world.time().passMs(afterMs);
+        return shop.post("c/cancel");
     }
 }

@@ -1,0 +1,195 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.ShardFeed;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.SagaStateMachine;
+
+/**
+ * Finds out what became of the lost cluster's refunds and payouts. One that failed late reads as declined in a search, and
+ * as made in the feed unless the adapter writes failure rows. So each of the two is compared with the other.
+ */
+final class LostTransfers {
+    private static final long LOOK_EVERY_MS = 200;
+    private static final long SEARCH_AGAIN_MS = 5000;
+
+    private final Reactor reactor;
+    private final Leader leader;
+    private final SagaStateMachine sagas;
+    private final Gateway gateway;
+    private final ShardFeed feed;
+    private final Searches searches;
+    private final References references;
+    private int readUpTo;
+    private boolean hasAllRows;
+    private int unanswered;
+
+    LostTransfers(
+            Reactor reactor,
+            Leader leader,
+            SagaStateMachine sagas,
+            Gateway gateway,
+            ShardFeed feed,
+            Searches searches) {
+        this.reactor = reactor;
+        this.leader = leader;
+        this.sagas = sagas;
+        this.gateway = gateway;
+        this.feed = feed;
+        this.searches = searches;
+        references = new References(reactor.view().placement().clusterName());
+    }
+
+    /** Whether the gateway may have transfers that the books lack, and the shard can book them. */
+    boolean mayBeForgotten() {
+        return stage() != RecoveryStage.LIVE && sagas.level().atLeast(FeatureLevel.V0_4);
+    }
+
+    /** How many rows the resume must still wait for. It is at least 1 while there may be more. */
+    int count() {
+        return stage().hasResumed() ? 0 : Math.max(unanswered, hasAllRows ? 0 : 1);
+    }
+
+    /** Searches once for each row that the books lack. */
+    void tick() {
+        if (stage() != RecoveryStage.REPLAYING || !mayBeForgotten()) {
+            return;
+        }
+        List<Break> page = feed.breaks().list(readUpTo, true, LostRows.BREAKS_A_TURN);
+        hasAllRows = page.size() < LostRows.BREAKS_A_TURN;
+        for (Break found : page) {
+            readUpTo = found.number();
+            Movement row = found.difference().either();
+            boolean isTransfer = row.type() == Movement.Type.REFUND || row.type() == Movement.Type.PAYOUT;
+            OperationRef ref = references.parse(found.difference().reference());
+            if (isTransfer && found.difference().isLostRow() && ref != null && HeldCalls.isTransfer(ref)) {
+                unanswered++;
+                search(new Decline(ref, row.id(), row.currency(), row.amount()));
+            }
+        }
+    }
+
+    private void search(Decline ifFailed) {
+        searches.find(ifFailed.ref(), () -> true, result -> {
+            GatewayOperation shown = result.operations().stream()
+                    .filter(each -> each.id().equals(ifFailed.operation()))
+                    .findFirst()
+                    .orElse(null);
+            if (shown == null && !result.isFinal()) {
+                leader.later(SEARCH_AGAIN_MS, () -> search(ifFailed));
+                return;
+            }
+            unanswered--;
+            if (shown != null
+                    && shown.traceStatus() == Trace.Status.DECLINED
+                    && shown.isFor(ifFailed.amount(), ifFailed.currency())) {
+                save(ifFailed);
+            }
+        });
+    }
+
+    /**
+     * Settles or replaces an open transfer, if the lost cluster did more with it than the search can show.
+     *
+     * @param shown what the search gave for its reference
+     * @param isHeld false once the call has ended in any way
+     * @param otherwise runs if the search says all that there is to say, or the shard makes nothing of the rest
+     */
+    void examine(GatewayCall call, List<GatewayOperation> shown, BooleanSupplier isHeld, Runnable otherwise) {
+        OperationRef ref = call.ref();
+        GatewayOperation own = shown.stream()
+                .filter(each -> each.isFor(call.amount(), call.currency()))
+                .max(GatewayOperation.FURTHEST_LAST)
+                .orElse(null);
+        GatewayOperation other = shown.getFirst();
+        if (!mayBeForgotten()) {
+            otherwise.run();
+        } else if (own != null && own.traceStatus() == Trace.Status.DECLINED) {
+            var decline = new Decline(ref, own.id(), call.currency(), call.amount());
+            save(decline);
+            awaitFeed(call, decline, reactor.loop().nowMs(), isHeld, otherwise);
+        } else if (own == null && isOfRun(ref) && other.amount() > 0 && other.isFor(other.amount(), call.currency())) {
+            var taken = new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), other.amount());
+            book(new LedgerCommand.BookPayOut(taken, ""), isHeld, otherwise);
+        } else {
+            otherwise.run();
+        }
+    }
+
+    private static boolean isOfRun(OperationRef ref) {
+        return ref.kind() == Kind.PAYOUT && ref.attempt() == 1 && ref.part().startsWith(Run.PAYOUT_PREFIX);
+    }
+
+    /** The row of a success is in the feed before its failure shows in a search. The resume has waited for the feed. */
+    private void awaitFeed(
+            GatewayCall call, Decline decline, long shownMs, BooleanSupplier isHeld, Runnable otherwise) {
+        if (!isHeld.getAsBoolean()) {
+            return;
+        }
+        OperationRef ref = call.ref();
+        Declines.Saved saved = declines().find(decline);
+        if (saved == null || !(stage().hasResumed() || feed.readToEndMs(gateway.placeOf(ref)) > shownMs)) {
+            leader.later(LOOK_EVERY_MS, () -> awaitFeed(call, decline, shownMs, isHeld, otherwise));
+        } else if (saved.row() == Declines.Row.NOT_TAKEN
+                && feed.rowsOf(ref.owner()).stream()
+                        .noneMatch(row -> row.movement().id().equals(decline.operation()))) {
+            otherwise.run();
+        } else {
+            book(asMade(call, decline.operation()), isHeld, otherwise);
+        }
+    }
+
+    private static Command asMade(GatewayCall call, String operation) {
+        OperationRef ref = call.ref();
+        return ref.kind() == Kind.REFUND
+                ? RestorationCommand.BookRefund.ofRow(ref, call.amount(), call.subject(), operation)
+                : new LedgerCommand.BookPayOut(
+                        new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), call.amount()), operation);
+    }
+
+    /** A call that the command leaves open mustn't be held for good. */
+    private void book(Command command, BooleanSupplier isHeld, Runnable otherwise) {
+        leader.propose(command);
+        leader.later(SEARCH_AGAIN_MS, () -> {
+            if (isHeld.getAsBoolean()) {
+                otherwise.run();
+            }
+        });
+    }
+
+    private void save(Decline decline) {
+        leader.propose(StateMachineExtension.addressed(
+                StateMachineExtension.RECONCILIATION,
+                new ReconcileCommand.TakeBack(Movement.failureOf(decline), decline.ref())));
+    }
+
+    private Declines declines() {
+        return sagas instanceof Orchestrator shard ? shard.declines() : ((Ledger) sagas).declines();
+    }
+
+    private RecoveryStage stage() {
+        return RecoveryStage.of(reactor.view().placement());
+    }
+}

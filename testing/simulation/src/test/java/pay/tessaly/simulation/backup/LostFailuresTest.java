@@ -1,0 +1,116 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+
+/** Operations that failed late, in the history that a restore lost. */
+class LostFailuresTest {
+    private static final String REFUND = "/v1/checkouts/c/refunds/r";
+    private static final String PAYOUT = "/v1/sellers/b/payouts/p";
+
+    private final Shop shop = new Shop();
+
+    enum Known {
+        OPEN_IN_THE_BACKUP,
+        SENT_AT_ONCE,
+        SENT_ONCE_CAUGHT_UP,
+        SENT_AFTER_THE_RESUME
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OPEN_IN_THE_BACKUP, true",
+        "OPEN_IN_THE_BACKUP, false",
+        "SENT_AT_ONCE, true",
+        "SENT_AT_ONCE, false",
+        "SENT_ONCE_CAUGHT_UP, true",
+        "SENT_ONCE_CAUGHT_UP, false",
+        "SENT_AFTER_THE_RESUME, true",
+        "SENT_AFTER_THE_RESUME, false"
+    })
+    void aTransferReadsAsItDid(Known known, boolean hasFailureRows) {
+        loseFailedTransfers(hasFailureRows, known == Known.OPEN_IN_THE_BACKUP);
+        if (known == Known.SENT_ONCE_CAUGHT_UP) {
+            shop.steps.await("can_resume");
+        } else if (known == Known.SENT_AFTER_THE_RESUME) {
+            shop.steps.resume("{}");
+        }
+
+        assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");
+        assertThat(shop.payOut("b", "p", 5).text("status")).isEqualTo("returned");
+        shop.steps.resume("{}");
+        assertNothingMoved();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneThatNobodySendsAgainCostsItsSellerNothing(boolean hasFailureRows) {
+        loseFailedTransfers(hasFailureRows, false);
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.steps.resume("{}");
+
+        assertNothingMoved();
+    }
+
+    @Test
+    void aCaptureInTheBackupIsUndoneByItsFailuresRow() {
+        assertThat(payableAfterLostCaptureFailure(true)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-forgets-failed-capture", withExceptions = AssertionError.class)
+    void andWithoutOne() {
+        assertThat(payableAfterLostCaptureFailure(false)).isZero();
+    }
+
+    private long payableAfterLostCaptureFailure(boolean hasFailureRows) {
+        sell(hasFailureRows);
+        shop.backUp();
+        shop.failLate(OperationType.CAPTURE);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        return Math.min(shop.payable("a"), shop.payable("b"));
+    }
+
+    private void sell(boolean hasFailureRows) {
+        shop.world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": " + !hasFailureRows + '}');
+        shop.sell("c", "a", "b");
+    }
+
+    private void loseFailedTransfers(boolean hasFailureRows, boolean areOpenInBackup) {
+        sell(hasFailureRows);
+        if (!areOpenInBackup) {
+            shop.backUp();
+        }
+        shop.world
+                .gateway()
+                .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 20000, \"p99\": 20000}}"));
+        shop.refund("c", "a", 100);
+        shop.payOut("b", "p", 0);
+        if (areOpenInBackup) {
+            shop.backUp();
+        }
+        shop.world.time().passMs(120_000);
+        shop.failLate(OperationType.REFUND);
+        shop.failLate(OperationType.PAYOUT);
+        assertThat(shop.call("GET", REFUND, "").text("status")).isEqualTo("succeeded");
+        assertThat(shop.call("GET", PAYOUT, "").text("status")).isEqualTo("returned");
+        shop.restoreAndPromote();
+    }
+
+    private void assertNothingMoved() {
+        assertThat(shop.payable("a")).isEqualTo(1000);
+        assertThat(shop.payable("b")).isEqualTo(1000);
+        shop.assertBooksAgree();
+        assertThat(shop.made(OperationType.REFUND)).isEmpty();
+        assertThat(shop.made(OperationType.PAYOUT)).isEmpty();
+    }
+}

@@ -1,0 +1,60 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.fault.Restarts;
+import tools.jackson.databind.JsonNode;
+
+/** A payout run that is made again after a restore, while a payout of its first making is still pending. */
+class RepeatedRunTest {
+    private final Shop shop = new Shop();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesWayToThePayoutThatTheGatewayHas(boolean leaderCrashes) {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.world
+                .gateway()
+                .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 200000, \"p99\": 200000}}"));
+        run("monday");
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.sell("second", "a");
+        shop.world.gateway().intercept(request -> request.target().contains("run-monday") ? Shop.DOWN : null);
+        run("monday");
+        if (leaderCrashes) {
+            Restarts.ofLeader(shop.world, ShardKinds.LEDGER, "a");
+        }
+        shop.world.gateway().intercept(_ -> null);
+        shop.world.time().passMs(15_000);
+
+        JsonNode payout = shop.world.client().get("/v1/sellers/a/payouts/run-monday");
+        assertThat(payout.path("status").asString() + ' ' + payout.path("amount"))
+                .isEqualTo("pending 1000");
+        assertThat(shop.world.client().get("/v1/payout-runs/monday/unpaid").toString())
+                .contains("id_taken");
+        run("tuesday");
+        shop.world.time().passMs(200_000);
+        assertThat(shop.made(OperationType.PAYOUT)).map(OperationRecord::amount).containsExactly(1000L, 1000L);
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/run-monday", "").text("status"))
+                .isEqualTo("paid");
+        assertThat(shop.call("GET", "/v1/payout-runs/monday", "").text("status"))
+                .isEqualTo("completed");
+        assertThat(shop.payable("a")).isZero();
+        shop.assertBooksAgree();
+    }
+
+    private void run(String id) {
+        assertThat(shop.call("PUT", "/v1/payout-runs/" + id, "{\"currency\": \"USD\"}")
+                        .isSuccess())
+                .isTrue();
+        shop.world.time().passMs(5000);
+    }
+}
