@@ -30,6 +30,9 @@ final class AdaptiveRateLimit {
     /** The rate must have fallen to this part of an earlier one, before the two are compared. */
     private static final double TRIAL_CUT = 0.6;
 
+    /** A rate is in use when this part of it is sent. One that isn't settles at twice what is sent. */
+    private static final double IN_USE = 0.6;
+
     private static final int SAMPLE_CALLS = 10;
     private static final long SAMPLE_MS = 1000;
 
@@ -73,7 +76,12 @@ final class AdaptiveRateLimit {
 
     private long calmMs;
     private long calmAnswers;
-    private long calmSent;
+
+    /** Since the gateway last seemed full, and the calls since then. A lone refusal far below the rate is no sign of that. */
+    private long sinceFullMs;
+
+    private long answeredSinceFull;
+    private long sentSinceFull;
 
     private @Nullable Sample reference;
     private long sampleMs;
@@ -90,10 +98,24 @@ final class AdaptiveRateLimit {
 
     /**
      * The rate at which the gateway was last seen to be full, if that was lately. Once the limit is lifted it keeps
-     * doubling, so that polls neither come all at once nor stay slow. One refusal takes it back.
+     * doubling, so that polls neither come all at once nor stay slow. A burst of refusals takes it back.
      */
     double capacityPerS() {
-        return isOn() && calmMs < FORGET_MS ? capacityPerS : faded(capacityPerS, calmMs);
+        return isOn() && sinceFullMs < FORGET_MS ? capacityPerS : faded(capacityPerS, sinceFullMs);
+    }
+
+    /** @param takenPerS how many calls the gateway took meanwhile */
+    void metBurst(double takenPerS) {
+        if (!isOn()) {
+            capacityPerS = sinceFullMs < FORGET_MS ? Math.max(capacityPerS, takenPerS) : Double.POSITIVE_INFINITY;
+        }
+        seemsFull();
+    }
+
+    private void seemsFull() {
+        sinceFullMs = 0;
+        answeredSinceFull = 0;
+        sentSinceFull = 0;
     }
 
     /** What is left of a limit that showed this long ago. */
@@ -110,13 +132,14 @@ final class AdaptiveRateLimit {
         refusedLonger.pass(elapsedMs);
         cutsLeft = isOn() ? Math.min(1 + perS / 10, cutsLeft + perS * elapsedMs / 1000) : 0;
         calmMs += elapsedMs;
+        sinceFullMs += elapsedMs;
         sampleMs += elapsedMs;
         sinceSwitchMs += elapsedMs;
         if (!isOn() && sinceSwitchMs > LIFT_MS) {
             trialAfterMs = FIRST_TRIAL_MS;
         }
         // A silent gateway refuses nothing either.
-        if (calmMs > LIFT_MS && 2 * calmAnswers >= calmSent) {
+        if (sinceFullMs > LIFT_MS && 2 * answeredSinceFull >= sentSinceFull) {
             perS = Double.POSITIVE_INFINITY;
         }
     }
@@ -129,7 +152,11 @@ final class AdaptiveRateLimit {
         refusedLonger.add(refusedNow);
         calmMs = refusedNow > 0 ? 0 : calmMs;
         calmAnswers = refusedNow > 0 ? 0 : calmAnswers + answeredNow;
-        calmSent = refusedNow > 0 ? 0 : calmSent + sentNow;
+        answeredSinceFull += answeredNow;
+        sentSinceFull += sentNow;
+        if (refusedNow > 0 && isOn() && (sent.perS() > IN_USE * perS || perS < LOW_PER_S)) {
+            seemsFull();
+        }
         usualShare += (refusedNow - usualShare * sentNow) / Math.max(STRAY_MEMORY_CALLS, sentNow);
         if (isOn()) {
             adjust(answeredNow, refusedNow, Math.min(OVERLOAD_SHARE, BASE_SHARE + SHARE_PER_WAIT_S * waitS));
@@ -154,6 +181,7 @@ final class AdaptiveRateLimit {
         perS = failedTrial ? beforeTrialPerS : Math.max(LOW_PER_S, sent.perS() - refused.perS());
         beforeTrialPerS = 0;
         sinceSwitchMs = 0;
+        seemsFull();
         // Nor may what was refused without the limit pass for strays when it is next lifted.
         usualShare = 0;
         reference = null;

@@ -1,8 +1,10 @@
 package pay.tessaly.engine.admission;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** What one reactor's gateway calls have done since it last told {@link GatewayCapacity}. Counting is a plain increment. */
 public final class CallCounts {
@@ -26,6 +28,13 @@ public final class CallCounts {
     /** The change in the number of those that are {@link State#OVERDUE}. */
     final Map<Service, Integer> overdue = new HashMap<>();
 
+    final int[] settledOf = new int[Priority.OPERATIONS.size()];
+
+    /** The priorities of services that have refused a call for a reason of their own. */
+    final Set<Priority> refusingAlone = EnumSet.noneOf(Priority.class);
+
+    int checkoutsTaken;
+    int checkoutsRefused;
     int sent;
     int unsent;
     int refused;
@@ -52,7 +61,10 @@ public final class CallCounts {
 
     public void closed(Service service, State from, boolean withOutcome) {
         add(service, from, -1);
-        settled += withOutcome ? 1 : 0;
+        if (withOutcome) {
+            settled++;
+            settledOf[service.priority().ordinal()]++;
+        }
     }
 
     public void sent() {
@@ -66,6 +78,18 @@ public final class CallCounts {
 
     public void refused(int calls) {
         refused += calls;
+    }
+
+    /** To the rate limit it is an answer like any other. */
+    public void refusedAlone(Priority priority, long tookMs) {
+        refusingAlone.add(priority);
+        answered(tookMs);
+    }
+
+    /** An authorization or a capture was taken or refused. This is besides the other counts. */
+    public void checkoutCall(boolean taken) {
+        checkoutsTaken += taken ? 1 : 0;
+        checkoutsRefused += taken ? 0 : 1;
     }
 
     public void answered(long tookMs) {

@@ -2,6 +2,7 @@ package pay.tessaly.engine.admission;
 
 import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.money.checkout.Challenge;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 
 /** The shoppers who wait at 3-D Secure on the shards that one node leads. They have no open call, but may all pass at once. */
@@ -21,6 +22,17 @@ public final class Crowd {
     /** Those that a pass brings at once. */
     public static int capturesOf(Order order) {
         return order.manualCapture() ? 0 : order.legCount();
+    }
+
+    /** The same, with those that its client has asked for since. A leg that was canceled counts too. */
+    public static int capturesOf(Checkout checkout) {
+        Order order = checkout.order();
+        if (!checkout.awaitsCaptureRequest()) {
+            return order.legCount();
+        }
+        return checkout.perLeg() == null
+                ? 0
+                : order.legCount() - checkout.waitingLegs().size();
     }
 
     /** @param captures how many their pass brings, besides the read that finds it */

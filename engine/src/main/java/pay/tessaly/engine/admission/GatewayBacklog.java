@@ -3,6 +3,7 @@ package pay.tessaly.engine.admission;
 import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
 import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
@@ -16,14 +17,19 @@ final class GatewayBacklog {
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
+    private static final long ALONE_FOR_MS = 30_000;
     private static final double PEAK_WINDOW_MS = 100_000;
     private static final int AVERAGE_OVER_CALLS = 50;
 
     private final CallCounts totals = new CallCounts();
 
     /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
-    private final List<DecayingRate> reserved =
-            Priority.OPERATIONS.stream().map(_ -> new DecayingRate(1000)).toList();
+    private final List<DecayingRate> reserved = rateOfEach();
+
+    private final List<DecayingRate> settledOf = rateOfEach();
+
+    /** By priority, for how much longer the pace of other calls says nothing of it. */
+    private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
 
     private final DecayingRate settled = new DecayingRate(1000);
     private final DecayingRate peakSettled = new DecayingRate(PEAK_WINDOW_MS);
@@ -31,7 +37,13 @@ final class GatewayBacklog {
     private double callsPerCheckout = 5;
     private int checkoutsSeen;
 
+    private static List<DecayingRate> rateOfEach() {
+        return Priority.OPERATIONS.stream().map(_ -> new DecayingRate(1000)).toList();
+    }
+
     void pass(long elapsedMs) {
+        settledOf.forEach(each -> each.pass(elapsedMs));
+        Arrays.setAll(aloneForMs, each -> aloneForMs[each] - elapsedMs);
         settled.pass(elapsedMs);
         reserved.forEach(each -> each.pass(elapsedMs));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
@@ -42,7 +54,13 @@ final class GatewayBacklog {
 
     void add(CallCounts counts) {
         totals.addOpen(counts);
-        Priority.OPERATIONS.forEach(each -> reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]));
+        for (Priority each : Priority.OPERATIONS) {
+            reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]);
+            settledOf.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
+            if (counts.refusingAlone.contains(each)) {
+                aloneForMs[each.ordinal()] = ALONE_FOR_MS;
+            }
+        }
         settled.add(counts.settled);
         peakSettled.set(Math.max(peakSettled.perS(), settled.perS()));
         latencyS +=
@@ -108,12 +126,17 @@ final class GatewayBacklog {
         return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
     }
 
+    boolean isRefusedAlone(Priority priority) {
+        return aloneForMs[priority.ordinal()] > 0;
+    }
+
     /**
      * How many more calls of this priority could open, and wait no longer than {@code waitS} if the gateway turned out to
      * take no more than it does now. This is a slow start: it grows as the calls settle.
      */
     double window(Priority priority, double waitS) {
-        return Math.max(MIN_PACE_PER_S, settled.perS()) * (latencyS + waitS)
+        DecayingRate pace = isRefusedAlone(priority) ? settledOf.get(priority.ordinal()) : settled;
+        return Math.max(MIN_PACE_PER_S, pace.perS()) * (latencyS + waitS)
                 - calls(priority, totals.open(priority, ACTIVE));
     }
 }

@@ -42,6 +42,7 @@ public final class GatewayCapacity {
 
     private final AdaptiveRateLimit limit = new AdaptiveRateLimit();
     private final RefusalBursts bursts = new RefusalBursts();
+    private final CheckoutRefusals checkoutRefusals = new CheckoutRefusals();
     private final GatewayBacklog backlog = new GatewayBacklog();
     private final CallQueue queue = new CallQueue();
     private final TokenBucket callTokens = new TokenBucket();
@@ -109,9 +110,17 @@ public final class GatewayCapacity {
         advance(nowMs);
         backlog.add(counts);
         callTokens.take(-counts.unsent);
-        bursts.observe(counts.sent, counts.refused);
+        checkoutRefusals.observe(counts.checkoutsTaken, counts.checkoutsRefused, nowMs);
+        if (bursts.observe(counts.sent, counts.refused)) {
+            limit.metBurst(bursts.perS());
+        }
         limit.observe(counts.sent, counts.answered, counts.refused, waitS(Priority.AUTHORIZATION));
         publish();
+    }
+
+    /** Whether a service that refuses this share of its calls does so for a reason of its own, and not for the gateway's rate. */
+    public boolean refusesAlone(double refusedShare, long nowMs) {
+        return checkoutRefusals.areFarBelow(refusedShare, nowMs);
     }
 
     private void advance(long nowMs) {
@@ -120,6 +129,7 @@ public final class GatewayCapacity {
             updatedMs = nowMs;
             limit.pass(elapsedMs);
             bursts.pass(elapsedMs);
+            checkoutRefusals.pass(elapsedMs);
             backlog.pass(elapsedMs);
             publish();
         }
@@ -196,7 +206,10 @@ public final class GatewayCapacity {
         }
         double spare = limit.isOn()
                 ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(priority)) * limit.perS())
-                : backlog.window(priority, MAX_WAIT_S / 2);
+                : Double.POSITIVE_INFINITY;
+        if (goesByPace(priority)) {
+            spare = Math.min(spare, backlog.window(priority, MAX_WAIT_S / 2));
+        }
         int granted = Math.clamp((long) spare, 0, wanted);
         if (granted == 0 && priority == Priority.VOID && limit.isOn() && expiryTokens.hasToken()) {
             granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.perS()));
@@ -226,11 +239,12 @@ public final class GatewayCapacity {
             double behindOthersS = waitS(priority) - waitS(Priority.CAPTURE);
             return behindOthersS > MAX_WAIT_S || waitS(priority) > allowedS ? AT_RATE_LIMIT : null;
         }
+        // Half, since other nodes may be counting on the same capacity.
+        if (goesByPace(priority) && backlog.window(priority, allowedS / 2) <= 0) {
+            return "the card gateway has yet to show that it takes more";
+        }
         if (!limit.isOn()) {
-            // Half, since other nodes may be counting on the same capacity.
-            return backlog.window(priority, allowedS / 2) > 0
-                    ? null
-                    : "the card gateway has yet to show that it takes more";
+            return null;
         }
         // Its own calls may take as long again, or a large order would never fit.
         if (waitS(priority) > allowedS || calls / limit.perS() > 2 * allowedS) {
@@ -246,6 +260,11 @@ public final class GatewayCapacity {
         }
         shareTokens.take(calls);
         return null;
+    }
+
+    /** Whether no learned rate says how many of these calls the gateway takes. */
+    private boolean goesByPace(Priority priority) {
+        return !limit.isOn() || backlog.isRefusedAlone(priority);
     }
 
     /** How long the gateway needs for the calls that come before one of this priority. */

@@ -24,15 +24,19 @@ final class RefusalBursts {
         sinceBurstMs += elapsedMs;
     }
 
-    void observe(int sentNow, int refusedNow) {
+    /** Returns whether these refusals are part of a burst. */
+    boolean observe(int sentNow, int refusedNow) {
         sent.add(sentNow);
         refused.add(refusedNow);
         double expected = usualShare * sent.count();
-        if (refusedNow > 0 && refused.count() > MIN_REFUSALS + expected + DEVIATIONS * Math.sqrt(expected)) {
+        boolean isBurst =
+                refusedNow > 0 && refused.count() > MIN_REFUSALS + expected + DEVIATIONS * Math.sqrt(expected);
+        if (isBurst) {
             perS = Math.max(AdaptiveRateLimit.LOW_PER_S, sent.perS() - refused.perS());
             sinceBurstMs = 0;
         }
         usualShare += (refusedNow - usualShare * sentNow) / Math.max(USUAL_OVER_CALLS, sentNow);
+        return isBurst;
     }
 
     /** Infinite if there has been none lately. */

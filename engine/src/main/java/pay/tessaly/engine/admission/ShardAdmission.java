@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 
 /**
@@ -50,13 +51,24 @@ public final class ShardAdmission {
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
-    public @Nullable Answer capture(String id, Order order) {
-        return admit(false, id, Priority.CAPTURE, order.legCount(), order.timeoutS() * 1000L);
+    public @Nullable Answer capture(Checkout hold) {
+        return capture(hold, hold.order().legCount(), hold.order().timeoutS() * 1000L);
     }
 
     /** The capture of one leg, which has no timeout of its own. */
-    public @Nullable Answer captureLeg(String id) {
-        return admit(false, id, Priority.CAPTURE, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer captureLeg(Checkout hold) {
+        return capture(hold, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    }
+
+    /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
+    private @Nullable Answer capture(Checkout hold, int legs, long timeoutMs) {
+        boolean swellsCrowd = hold.order().threeDSecure() != null
+                && hold.phase() == Checkout.Phase.AUTHORIZING
+                && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
+        String crowded = swellsCrowd ? gateway.whyCrowded(legs, timeoutMs, loop.nowMs()) : null;
+        return crowded != null
+                ? Answer.overloaded(crowded)
+                : admit(false, hold.key(), Priority.CAPTURE, legs, timeoutMs);
     }
 
     public @Nullable Answer refunds(String checkout, int count) {

@@ -196,7 +196,7 @@ public final class GatewayScheduler {
         long tookMs = loop.nowMs() - askedMs;
         meters.called(gatewayResult.result(), tookMs);
         if (gatewayResult instanceof GatewayResult.Throttled) {
-            refused(inFlightCall);
+            refused(inFlightCall, tookMs);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
@@ -208,8 +208,13 @@ public final class GatewayScheduler {
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts().answered(tookMs);
+            if (!Priority.of(inFlightCall.kind).isTransfer()) {
+                counts().checkoutCall(true);
+            }
             if (!refusing.isEmpty() && inFlightCall.showsServiceUp(gatewayResult)) {
-                counts().refused(refusing.took(askedOf(inFlightCall)));
+                // An error frees the calls that wait, but a service that makes nothing may well be down.
+                int refusals = refusing.took(askedOf(inFlightCall));
+                counts().refused(gatewayResult.isOperation() ? refusals : 0);
             }
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
                 move(inFlightCall, State.WAITING);
@@ -220,12 +225,26 @@ public final class GatewayScheduler {
         }
     }
 
-    private void refused(InFlightCall inFlightCall) {
+    private void refused(InFlightCall inFlightCall, long tookMs) {
+        if (!Priority.of(inFlightCall.kind).isTransfer()) {
+            counts().checkoutCall(false);
+        }
         if (!mayBeDownAlone(inFlightCall)) {
             counts().refused(1);
-        } else if (refusing.refused(askedOf(inFlightCall)) && !inFlightCall.isPending()) {
+        } else if (refusedBy(askedOf(inFlightCall), tookMs) && !inFlightCall.isPending()) {
             move(inFlightCall, State.OVERDUE);
         }
+    }
+
+    /** Returns whether the service is down. One gateway of several that refuses checkouts is at its rate limit, or down. */
+    private boolean refusedBy(Service service, long tookMs) {
+        boolean alone = service.priority() != Priority.AUTHORIZATION
+                && service.priority() != Priority.CAPTURE
+                && capacity.refusesAlone(refusing.refusedShare(service), loop.nowMs());
+        if (alone) {
+            counts().refusedAlone(service.priority(), tookMs);
+        }
+        return refusing.refused(service, alone);
     }
 
     /** For a request that belongs to no open call, and that its maker paces. */
@@ -241,7 +260,7 @@ public final class GatewayScheduler {
         countUnqueued(gatewayResult, askedMs);
         Service reads = new Service(placeOf(checkout), Priority.SHOPPER_READ);
         if (gatewayResult instanceof GatewayResult.Throttled) {
-            refusing.refused(reads);
+            refusing.refused(reads, false);
         } else if (gatewayResult.isOperation()) {
             counts().refused(refusing.took(reads));
         }

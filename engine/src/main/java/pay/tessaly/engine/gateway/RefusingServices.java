@@ -10,7 +10,7 @@ import pay.tessaly.engine.admission.Service;
 /**
  * Tells a {@link Service} that is down from a gateway that is at its rate limit, for one reactor. Both answer 429 or 503, but the
  * second also takes calls. So refusals speak of the rate only once their service takes a call again, and while it takes none,
- * its refused calls wait here, where they use up no turns of the others.
+ * its refused calls wait here, where they use up no turns of the others. It also knows what share of its calls each refuses.
  */
 final class RefusingServices {
     private static final int DOWN_AFTER_REFUSALS = 8;
@@ -20,11 +20,14 @@ final class RefusingServices {
     /** Each call that waits is tried in about a minute, in case it is only the others that are refused. */
     private static final int PROBES_FOR_ALL = 120;
 
+    private static final double SHARE_OVER_CALLS = 16;
+
     /** The refusals since a service last took a call. */
     private static final class Streak {
         final long sinceMs;
         final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
         int refusals;
+        int forTheRate;
         boolean isDown;
         boolean isProbing;
 
@@ -37,30 +40,44 @@ final class RefusingServices {
     private final Consumer<InFlightCall> release;
     private final Map<Service, Streak> streaks = new HashMap<>();
 
+    /** Only of those that have refused lately. */
+    private final Map<Service, Double> shares = new HashMap<>();
+
     RefusingServices(Loop loop, Consumer<InFlightCall> release) {
         this.loop = loop;
         this.release = release;
     }
 
     boolean isEmpty() {
-        return streaks.isEmpty();
+        return shares.isEmpty();
     }
 
-    /** Returns whether the service is down. */
-    boolean refused(Service service) {
+    double refusedShare(Service service) {
+        return shares.getOrDefault(service, 0.0);
+    }
+
+    /**
+     * Returns whether the service is down.
+     *
+     * @param alone the refusal is known not to be for the gateway's rate
+     */
+    boolean refused(Service service, boolean alone) {
+        shares.put(service, refusedShare(service) + (1 - refusedShare(service)) / SHARE_OVER_CALLS);
         Streak streak = streaks.computeIfAbsent(service, _ -> new Streak(loop.nowMs()));
+        streak.forTheRate += alone ? 0 : 1;
         streak.isDown = ++streak.refusals >= DOWN_AFTER_REFUSALS && loop.nowMs() - streak.sinceMs >= DOWN_AFTER_MS;
         return streak.isDown;
     }
 
     /** Returns how many refusals this shows to have been for the rate. */
     int took(Service service) {
+        shares.computeIfPresent(service, (_, share) -> share < 0.01 ? null : share - share / SHARE_OVER_CALLS);
         Streak streak = streaks.remove(service);
         if (streak == null) {
             return 0;
         }
         release(streak, streak.waiting.size());
-        return streak.isDown ? 0 : streak.refusals;
+        return streak.isDown ? 0 : streak.forTheRate;
     }
 
     /** Keeps a call that was refused, if its service is down. Returns whether it did. */

@@ -107,12 +107,13 @@ public final class WaitingShoppers {
             return;
         }
         int hash = checkout.key().hashCode();
-        if (checkout.awaitsShopper() && !crowd.containsKey(hash)) {
-            int captures = Crowd.capturesOf(order);
+        if (crowd.containsKey(hash)) {
+            capacity().crowd().leave(crowd.remove(hash));
+        }
+        if (checkout.awaitsShopper()) {
+            int captures = Crowd.capturesOf(checkout);
             crowd.put(hash, captures);
             capacity().crowd().join(captures);
-        } else if (!checkout.awaitsShopper() && crowd.containsKey(hash)) {
-            capacity().crowd().leave(crowd.remove(hash));
         }
     }
 

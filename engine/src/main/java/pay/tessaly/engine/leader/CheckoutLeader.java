@@ -189,7 +189,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
             expiry.beforeCapture(id);
-            return admission.capture(id, checkout.order());
+            return admission.capture(checkout);
         }
         return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(id) : null;
     }
@@ -204,7 +204,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         }
         if (captures) {
             expiry.beforeCapture(id);
-            return admission.captureLeg(id);
+            return admission.captureLeg(checkout);
         }
         return checkout.waitingLegs().size() == 1 ? admission.cancel(id) : null;
     }

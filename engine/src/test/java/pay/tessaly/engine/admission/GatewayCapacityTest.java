@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.CallCounts.State;
 
@@ -108,10 +110,14 @@ class GatewayCapacityTest {
     }
 
     private void send100(int refused) {
+        send(100, refused);
+    }
+
+    private void send(int calls, int refused) {
         loop.nowMs += 1000;
         CallCounts counts = new CallCounts();
-        counts.sent = 100;
-        counts.answered = 100 - refused;
+        counts.sent = calls;
+        counts.answered = calls - refused;
         counts.refused = refused;
         capacity.report(counts, loop.nowMs);
     }
@@ -138,6 +144,24 @@ class GatewayCapacityTest {
             send100(5);
         }
         assertThat(whyCrowded()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30, 300})
+    void aLimitThatHasPassedIsNotKeptOrBroughtBackByLoneRefusals(int everyS) {
+        limitTo100();
+        for (int i = 0; i < 5000; i++) {
+            capacity.crowd().join(4);
+        }
+        send100(30);
+        assertThat(whyCrowded()).contains("3-D Secure");
+
+        for (int second = 1; second <= 600; second++) {
+            send(30, second % everyS == 0 ? 1 : 0);
+            if (second > 40) {
+                assertThat(whyCrowded()).as("after %s s", second).isNull();
+            }
+        }
     }
 
     @Test

@@ -96,6 +96,31 @@ class ShopperDeadlinesTest extends ShopWorld {
     }
 
     @Test
+    void capturesThatAreAskedForBeforeThePassCountWithTheCrowd() {
+        String hold = challenged(30, 600).replace("\"legs\"", "\"capture\": \"manual\", \"legs\"");
+        List<Reply> waiting = shop.runJob(300, i -> new Shop.Call("PUT", "/v1/checkouts/w" + i + "?wait=9", hold));
+        front.limit(100);
+        List<Reply> asked = new ArrayList<>();
+        for (int i = 0; i < waiting.size(); i++) {
+            Reply each = waiting.get(i);
+            String path = "/v1/checkouts/" + each.text("id") + "/capture";
+            time.afterMs(
+                    10_000 + 250L * i,
+                    () -> world.client().call("POST", path, "", reply -> {
+                        if (reply.isSuccess()) {
+                            asked.add(each);
+                        }
+                    }));
+        }
+        shop.sell(50, 90_000);
+        assertThat(asked).hasSizeGreaterThan(30);
+        asked.forEach(each -> press(each, "pass"));
+        time.passMs(60_000);
+
+        assertThat(asked).extracting(each -> ending(each.text("id"))).containsOnly("completed");
+    }
+
+    @Test
     @ExpectedToFail(value = "passed-shoppers-wait-minutes", withExceptions = AssertionError.class)
     void aCrowdFromBeforeTheLimitShowedEndsInTime() {
         List<Reply> waiting = challengeMany(1000, 600);

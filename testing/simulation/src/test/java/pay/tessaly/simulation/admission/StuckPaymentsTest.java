@@ -6,6 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Reply;
 
 /** Payments that can't move take nothing from those that can. */
@@ -87,6 +89,56 @@ class StuckPaymentsTest extends ShopWorld {
         shop.expectAllCompleted();
         assertThat(world.client().get("/v1/payout-runs/daily").path("status").asString())
                 .isEqualTo("completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/payouts", "/v1/operations/"})
+    void aServiceThatRefusesMostCallsStopsNoCheckout(String service) {
+        shop.creditSellers(1500);
+        front.keepPayoutsPending(true);
+        answer(request -> request.target().startsWith(service) && time.chance(0.8), 503);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+
+        shop.expectAccepted(0.99, 30, 50_000, "while most of " + service + " is refused");
+    }
+
+    @Test
+    void errorsAmongTheRefusalsOfPayoutsStopNoCheckout() {
+        shop.creditSellers(500);
+        world.gateway()
+                .intercept(request -> request.target().equals("/v1/payouts")
+                        ? new Response(time.chance(0.8) ? 400 : 503, Headers.NONE, new byte[0])
+                        : null);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+
+        shop.expectAccepted(0.99, 10, 60_000, "while payouts are down");
+    }
+
+    @Test
+    void aLimitOnRefundsAloneSlowsOnlyRefunds() {
+        shop.sell(100, 10_000);
+        long[] nextMs = {0};
+        answer(
+                request -> {
+                    if (!request.target().equals("/v1/refunds")) {
+                        return false;
+                    }
+                    boolean tooSoon = time.nowMs() < nextMs[0];
+                    nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + 125;
+                    return tooSoon;
+                },
+                429);
+        List<Reply> refunds =
+                shop.startJob(900, 20, i -> new Shop.Call("PUT", refundOf(i), "{\"seller\": \"s0\", \"amount\": 10}"));
+        shop.expectAccepted(0.99, 60, 30_000, "while refunds are at their limit");
+        assertThat(refunds.size()).isBetween(150, 899);
+
+        shop.expectAccepted(0.99, 10, 110_000, "while refunds drain");
+        shop.expectAll(900, StuckPaymentsTest::refundOf, "succeeded");
+    }
+
+    private static String refundOf(int checkout) {
+        return "/v1/checkouts/c" + checkout + "/refunds/r";
     }
 
     @Test
