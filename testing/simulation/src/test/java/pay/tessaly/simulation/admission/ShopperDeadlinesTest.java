@@ -98,7 +98,7 @@ class ShopperDeadlinesTest extends ShopWorld {
     @Test
     void capturesThatAreAskedForBeforeThePassCountWithTheCrowd() {
         String hold = challenged(30, 600).replace("\"legs\"", "\"capture\": \"manual\", \"legs\"");
-        List<Reply> waiting = shop.runJob(300, i -> new Shop.Call("PUT", "/v1/checkouts/w" + i + "?wait=9", hold));
+        List<Reply> waiting = shop.runJob(450, i -> new Shop.Call("PUT", "/v1/checkouts/w" + i + "?wait=9", hold));
         front.limit(100);
         List<Reply> asked = new ArrayList<>();
         for (int i = 0; i < waiting.size(); i++) {
@@ -112,7 +112,10 @@ class ShopperDeadlinesTest extends ShopWorld {
                         }
                     }));
         }
-        shop.sell(50, 90_000);
+        for (int rush = 0; rush < 8; rush++) {
+            shop.sell(150, 3000);
+            time.passMs(13_000);
+        }
         assertThat(asked).hasSizeGreaterThan(30);
         asked.forEach(each -> press(each, "pass"));
         time.passMs(60_000);

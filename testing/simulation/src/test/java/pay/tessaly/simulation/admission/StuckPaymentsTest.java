@@ -107,7 +107,7 @@ class StuckPaymentsTest extends ShopWorld {
         shop.creditSellers(500);
         world.gateway()
                 .intercept(request -> request.target().equals("/v1/payouts")
-                        ? new Response(time.chance(0.8) ? 400 : 503, Headers.NONE, new byte[0])
+                        ? new Response(time.chance(0.1) ? 400 : 503, Headers.NONE, new byte[0])
                         : null);
         world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
 
