@@ -10,27 +10,36 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one server: name look-up, TCP, then TLS. */
 final class Dialer {
+    private static final long SLOW_HANDSHAKE_MS_MAX = 12_000;
+
     private final EventLoop loop;
     private final Origin origin;
     private final @Nullable SslContext tls;
     private final int timeoutMs;
 
-    /** Of the name's addresses, the one that last took a connection. It is tried first. */
-    private @Nullable InetAddress working;
+    /** Those of the name's addresses that have failed, latest last. They are tried after the others, in this order. */
+    private final List<InetAddress> failed = new ArrayList<>();
+
+    /** It follows the last handshake, or a server that is always slower would never be reached. */
+    private long handshakeMs;
 
     Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs) {
         this.timeoutMs = timeoutMs;
+        handshakeMs = timeoutMs;
         this.loop = loop;
         this.origin = origin;
         this.tls = tls;
@@ -40,15 +49,25 @@ final class Dialer {
         return origin;
     }
 
+    /** Whether an address that takes connections also serves them, only their user can tell. */
+    void passOver(InetAddress address) {
+        failed.remove(address);
+        failed.add(address);
+    }
+
     /** Calls one of the two back later, on the loop. */
-    void dial(Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
+    void dial(BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
         Promise<InetAddress[]> address = loop.newPromise();
         address.addListener(_ -> {
             if (address.isSuccess()) {
-                List<InetAddress> all = Arrays.stream(address.getNow())
-                        .sorted(Comparator.comparing(each -> !each.equals(working)))
-                        .toList();
-                connect(all, onOpen, onFailure);
+                List<InetAddress> all = List.of(address.getNow());
+                failed.retainAll(all);
+                connect(
+                        all.stream()
+                                .sorted(Comparator.comparingInt(failed::indexOf))
+                                .toList(),
+                        onOpen,
+                        onFailure);
             } else {
                 onFailure.accept(address.cause());
             }
@@ -63,7 +82,9 @@ final class Dialer {
         });
     }
 
-    private void connect(List<InetAddress> addresses, Consumer<Channel> onOpen, Consumer<Throwable> onFailure) {
+    private void connect(
+            List<InetAddress> addresses, BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
+        InetAddress address = addresses.getFirst();
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(EpollSocketChannel.class)
@@ -72,34 +93,50 @@ final class Dialer {
                 // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
                 .option(ChannelOption.SO_LINGER, 0)
                 .handler(new ChannelInboundHandlerAdapter())
-                .connect(addresses.getFirst(), origin.port());
+                .connect(address, origin.port());
         Channel channel = connecting.channel();
+        Consumer<Throwable> tryNext = cause -> {
+            passOver(address);
+            if (addresses.size() > 1) {
+                connect(addresses.subList(1, addresses.size()), onOpen, onFailure);
+            } else {
+                onFailure.accept(cause);
+            }
+        };
         connecting.addListener(_ -> {
             if (!connecting.isSuccess()) {
                 // If no socket could be made, Netty says so on a thread of its own.
-                loop.execute(
-                        addresses.size() > 1
-                                ? () -> connect(addresses.subList(1, addresses.size()), onOpen, onFailure)
-                                : () -> onFailure.accept(connecting.cause()));
-                return;
-            }
-            working = addresses.getFirst();
-            if (tls == null) {
-                onOpen.accept(channel);
+                loop.execute(() -> tryNext.accept(connecting.cause()));
+            } else if (tls == null) {
+                onOpen.accept(channel, address);
             } else {
-                SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
-                handler.setHandshakeTimeoutMillis(timeoutMs);
-                handler.handshakeFuture().addListener(handshake -> {
-                    if (handshake.isSuccess()) {
-                        onOpen.accept(channel);
-                    } else {
-                        channel.pipeline().addLast(new ReportedAlready());
-                        onFailure.accept(handshake.cause());
-                    }
-                });
-                channel.pipeline().addLast(handler);
+                shakeHands(channel, tls, () -> onOpen.accept(channel, address), tryNext);
             }
         });
+    }
+
+    private void shakeHands(Channel channel, SslContext context, Runnable onOpen, Consumer<Throwable> onFailure) {
+        long limitMs = handshakeMs;
+        long startNs = System.nanoTime();
+        SslHandler handler = context.newHandler(channel.alloc(), origin.host(), origin.port());
+        handler.setHandshakeTimeoutMillis(limitMs);
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                allowHandshakesTwice(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+                onOpen.run();
+                return;
+            }
+            if (handshake.cause() instanceof SslHandshakeTimeoutException) {
+                allowHandshakesTwice(limitMs);
+            }
+            channel.pipeline().addLast(new ReportedAlready());
+            onFailure.accept(handshake.cause());
+        });
+        channel.pipeline().addLast(handler);
+    }
+
+    private void allowHandshakesTwice(long tookMs) {
+        handshakeMs = Math.max(timeoutMs, Math.min(2 * tookMs, SLOW_HANDSHAKE_MS_MAX));
     }
 
     /** Keeps Netty from logging a failed handshake again, with a stack trace, at every attempt. */

@@ -59,6 +59,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     @Override
+    public boolean timedOut() {
+        return !heard && current != null && !isOpening();
+    }
+
+    @Override
     public boolean hasRoom() {
         return current == null && !broken && channel.isActive();
     }

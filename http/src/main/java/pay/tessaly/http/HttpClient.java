@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -198,7 +199,7 @@ public final class HttpClient implements AutoCloseable {
         }
     }
 
-    private void onDialed(Channel channel) {
+    private void onDialed(Channel channel, InetAddress address) {
         dialing--;
         if (closed) {
             channel.close();
@@ -210,21 +211,27 @@ public final class HttpClient implements AutoCloseable {
             // This is never inside a send, and comes after the decoder has seen the close, which may end an answer.
             @Override
             public void channelUnregistered(ChannelHandlerContext context) {
-                onClosed(pooled);
+                onClosed(pooled, address);
             }
         });
         scheduleSweep();
         pooled.connection.start();
     }
 
-    private void onClosed(Pooled pooled) {
+    private void onClosed(Pooled pooled, InetAddress address) {
         pool.remove(pooled);
         roomy.remove(pooled);
+        if (pooled.connection.timedOut()) {
+            dialer.passOver(address);
+        }
         pooled.connection.failAll();
         if (pooled.connection.isOpening() && !closed) {
             if (pooled.connection.timedOut() ? version.silentInHttp2() : version.refused(pooled.http2)) {
                 grow(System.nanoTime());
-            } else if (pooled.http2) {
+                return;
+            }
+            dialer.passOver(address);
+            if (pooled.http2) {
                 onUnreachable("it didn't answer in HTTP/2");
             }
         }

@@ -9,7 +9,7 @@ enum Purpose {
     NOTICES(Integer.MAX_VALUE, 15_000, 64 << 10);
 
     final long unwrittenMsMax;
-    /** For TCP, and again for TLS. */
+    /** For TCP, and again for TLS unless that has proved slower. */
     final int dialMsMax;
 
     final int bodyBytesMax;
