@@ -73,7 +73,7 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private record Running(Node node, HttpServer http) {}
+    private record Running(Server server, HttpServer http) {}
 
     private Running start() {
         // The JVM would remember a name's address for 30 s, and that it has none for 10.
@@ -129,7 +129,7 @@ public final class NodeCommand implements Callable<Integer> {
                 options.http,
                 options.listen,
                 options.loops);
-        return new Running(server.node(), served);
+        return new Running(server, served);
     }
 
     private void acceptLossIfNamed(LossConsent consent, Host host) {
@@ -173,10 +173,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private static void leave(Running running) {
-        Node node = running.node;
+        Node node = running.server.node();
         LOG.info("handing over this node's shards before it stops");
         int stuckSteps = 0;
-        while (stuckSteps < MAX_LEAVE_STEPS && !node.leave()) {
+        while (stuckSteps < MAX_LEAVE_STEPS && (!node.leave() || running.server.awaitsGateway())) {
             LockSupport.parkNanos(LEAVE_STEP_NS);
             stuckSteps += node.hasPacedLeaving() ? 0 : 1;
         }

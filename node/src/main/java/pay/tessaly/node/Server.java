@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Server {
     private final Map<Integer, List<Settlements>> feeds = new ConcurrentHashMap<>();
     private final Receiver.Factory receivers;
     private final Executor feedSorter;
+    private final AtomicInteger lastAnswers = new AtomicInteger();
     private final Semaphore verifying = new Semaphore(1);
     private final GatewayCapacity gatewayCapacity;
     private final NodeMeters meters;
@@ -117,7 +119,7 @@ public final class Server {
     private StateMachine stateMachine(Reactor reactor, Shard shard, Archive archive) {
         var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
         return StateMachines.create(
-                new ShardContext(reactor, shard, archive, schedulerOf(reactor), feed),
+                new ShardContext(reactor, shard, archive, schedulerOf(reactor), feed, lastAnswers),
                 verifying,
                 books -> extensions(reactor, shard, archive, books, feed));
     }
@@ -190,6 +192,11 @@ public final class Server {
         return gateways.stream()
                 .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
                 .toList();
+    }
+
+    /** Whether a refund or payout of a shard that it has handed over is still under way. If it stops now, that call is left in doubt. */
+    public boolean awaitsGateway() {
+        return lastAnswers.get() > 0;
     }
 
     public NodeMeters meters() {

@@ -10,11 +10,13 @@ import pay.tessaly.money.saga.Outcome;
 
 /**
  * What a leader that steps down tells the next about calls in doubt, so that their proofs don't start again. It may be
- * lost, which costs only time.
+ * lost, which costs time, or leaves a call that is rejected to an operator.
  *
  * <p>A note is true for as long as nobody sends a copy. Its sender never will again. Every term as leader starts with an
  * entry of its own, so if the receiver's started right after {@code lastEntry}, nobody led in between. And the receiver
- * ignores a note on a call that it has sent itself. A note that is slow to arrive only lengthens the wait.
+ * takes no proof for a call that it has sent itself. A note that is slow to arrive only lengthens the wait.
+ *
+ * <p>More may follow, on copies that were under way when the term ended.
  *
  * @param lastEntry the last entry of the sender's term as leader that it saw committed. Across a split it is a negative number that stands for that split
  */
@@ -28,7 +30,14 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         /** None that this cluster sent has run. */
         NONE_OF_OURS,
         /** Nobody's has run, and the gateway is rejecting them. Since V0_4. */
-        ALL_REJECTED;
+        ALL_REJECTED,
+        /** Nobody's has run: none was sent, or the gateway was too busy for each. Since V0_4. */
+        NONE;
+
+        /** That stays true whatever the receiver has sent since. */
+        boolean rulesOutAll() {
+            return this == ALL_REJECTED || this == NONE;
+        }
 
         private static final List<Copies> ALL = List.of(values());
     }

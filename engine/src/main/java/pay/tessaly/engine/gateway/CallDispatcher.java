@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,6 +57,7 @@ public final class CallDispatcher {
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private ObjLongConsumer<Outcome> onStrayAuthorization = (_, _) -> {};
+    private Consumer<Outcome> onHoldShown = _ -> {};
     private Consumer<String> onPossibleTwin = _ -> {};
     private boolean ended;
 
@@ -291,16 +293,29 @@ public final class CallDispatcher {
         onStrayAuthorization = listener;
     }
 
-    /** Returns what the next leader should know. */
-    public Briefing end() {
+    void onHoldShown(Consumer<Outcome> listener) {
+        onHoldShown = listener;
+    }
+
+    /** Takes a callback's outcome, which may show a spare hold. */
+    public void noticeHold(Outcome outcome) {
+        if (outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION && outcome.result() == Outcome.Result.SUCCEEDED) {
+            onHoldShown.accept(outcome);
+        }
+    }
+
+    /**
+     * @param toSuccessor gets what the next leader should know, now or as the last answers come
+     * @param lastAnswers counts those answers until they have come
+     */
+    public void end(Consumer<Briefing> toSuccessor, AtomicInteger lastAnswers) {
         ended = true;
-        Briefing briefing = briefings.give(open.stream());
+        briefings.give(open, toSuccessor, lastAnswers);
         open.forEach(inFlightCall -> {
             gatherer.release(inFlightCall);
             inFlightCall.end(false);
         });
         open.clear();
-        return briefing;
     }
 
     /** The shard's. */

@@ -152,21 +152,26 @@ final class CallSafety {
         if (provableAtMs != NEVER && !failedByOperator && doubt != Doubt.SEARCH_BEHIND) {
             return new Briefing.Note(ref, copies, ending, Math.max(0, provableAtMs - nowMs));
         }
-        if (firstRejectedMs != NEVER && !mayHaveRun() && !copyUnderWay) {
-            return new Briefing.Note(ref, Copies.ALL_REJECTED, null, 0);
+        if (!mayHaveRun() && !copyUnderWay) {
+            return new Briefing.Note(ref, firstRejectedMs == NEVER ? Copies.NONE : Copies.ALL_REJECTED, null, 0);
         }
         return neverSent ? new Briefing.Note(ref, copies, null, 0) : null;
     }
 
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
-        if (copySent || failedByOperator || (ending != null && ending != note.ending())) {
+        if ((copySent && !note.copies().rulesOutAll())
+                || failedByOperator
+                || (ending != null && ending != note.ending())) {
             return;
         }
         earlierLeaderMayHaveSent &= note.copies() == Copies.MAY_HAVE_RUN;
-        if (note.copies() == Copies.ALL_REJECTED) {
+        if (note.copies().rulesOutAll()) {
             origin = Origin.NOBODY;
-            firstRejectedMs = nowMs;
+            doubt = doubt == Doubt.UNPROVABLE && !copyUnanswered ? Doubt.NO_OUTCOME : doubt;
+        }
+        if (note.copies() == Copies.ALL_REJECTED) {
+            firstRejectedMs = Math.min(firstRejectedMs, nowMs);
         }
         if (note.ending() != null) {
             long resumedMs = provableAtMs;
@@ -403,7 +408,8 @@ final class CallSafety {
         return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
     }
 
-    private boolean mayHaveRun() {
+    /** It leaves out a copy that is under way, and one that was answered with an operation. */
+    boolean mayHaveRun() {
         return !madeNothing && (copyUnanswered || origin != Origin.NOBODY);
     }
 

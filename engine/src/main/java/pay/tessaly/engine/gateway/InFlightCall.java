@@ -55,6 +55,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private int pendingAnswers;
     private int pauses;
     private boolean unknown;
+
+    /** The gateway has shown its operation. */
+    private boolean shown;
+
     private boolean over;
 
     private Activity activity = Activity.QUEUED;
@@ -238,6 +242,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     public void accept(GatewayResult gatewayResult) {
         dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
         lastResult = over ? lastResult : gatewayResult.result();
+        shown |= gatewayResult.isOperation();
+        if (over) {
+            dispatcher.briefings().answeredLate(this, gatewayResult);
+        }
         Activity answered = activity;
         // Whatever doesn't end in a report goes on to pause or queue.
         activity = Activity.SAVING;
@@ -272,6 +280,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** Takes the gateway's decision, however it was heard: in an answer, by a callback or through an operator. */
     void decide(Outcome outcome) {
+        shown = true;
         if (kind == OperationRef.Kind.REVERSAL && outcome.result() == Outcome.Result.DECLINED) {
             decline = outcome;
             hurry();
@@ -375,10 +384,27 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     Briefing.@Nullable Note note() {
-        return safety == null || over || pending != null
-                ? null
-                : safety.note(
-                        ref(), activity == Activity.SENDING, dispatcher.loop().nowMs());
+        if (over || shown) {
+            return null;
+        }
+        if (safety == null) {
+            return requests == 0 && givesMoney() ? new Briefing.Note(ref(), Briefing.Copies.NONE, null, 0) : null;
+        }
+        return safety.note(
+                ref(), activity == Activity.SENDING, dispatcher.loop().nowMs());
+    }
+
+    /** Whether a copy is under way whose answer alone says if anything has run, and no wait would make up for that answer. */
+    boolean awaitsOnlyCopy() {
+        return givesMoney()
+                && !over
+                && !shown
+                && activity == Activity.SENDING
+                && (safety == null || !safety.mayHaveRun());
+    }
+
+    private boolean givesMoney() {
+        return CallSafety.movesMoney(kind) && kind != OperationRef.Kind.CAPTURE;
     }
 
     void adopt(Briefing.Note note) {

@@ -13,6 +13,7 @@ import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Step;
 
 /**
@@ -63,11 +64,23 @@ public final class SpareHolds {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         dispatcher.onPossibleTwin(this::watchForTwin);
+        dispatcher.onHoldShown(this::watchIfSpare);
     }
 
     private void watchForTwin(String id) {
         if (orchestrator.level().atLeast(FeatureLevel.V0_3)) {
             dispatcher.commit(new CheckoutCommand.WatchHold(id));
+        }
+    }
+
+    /** A spare hold starts its checkout's watch anew, however late it shows. */
+    private void watchIfSpare(Outcome hold) {
+        String id = hold.ref().owner();
+        if (orchestrator.find(id) instanceof Checkout checkout
+                && !checkout.steps().authorization().isOpen()
+                && !checkout.steps().authorization().operation().equals(hold.operation())) {
+            watches.remove(id);
+            watchForTwin(id);
         }
     }
 

@@ -83,6 +83,10 @@ public abstract class SagaLeader implements LeaderRole {
     /** A callback's outcome is followed by its operation's fingerprint. Only what the dispatcher makes of it is logged. */
     Answer calledBack(Outcome outcome, Decoder fingerprint) {
         dispatcher.calledBack(outcome, fingerprint.number());
+        // A restored shard has yet to find out which hold each checkout had.
+        if (recovery == null) {
+            dispatcher.noticeHold(outcome);
+        }
         return Answer.ok(Verdict.OK::writeReply);
     }
 
@@ -225,16 +229,19 @@ public abstract class SagaLeader implements LeaderRole {
     @Override
     public void end() {
         ended = true;
-        Briefing briefing = dispatcher.end();
-        if (!briefing.notes().isEmpty() && sagas.level().atLeast(FeatureLevel.V0_3)) {
-            Reactor reactor = context.reactor();
-            reactor.loop()
-                    .execute(() -> reactor.router().read(context.shard().id(), new Query.Brief(briefing), 0, _ -> {}));
-        }
+        dispatcher.end(this::brief, context.lastAnswers());
         if (recovery != null) {
             recovery.end();
         }
         watches.end();
+    }
+
+    private void brief(Briefing briefing) {
+        if (sagas.level().atLeast(FeatureLevel.V0_3)) {
+            Reactor reactor = context.reactor();
+            reactor.loop()
+                    .execute(() -> reactor.router().read(context.shard().id(), new Query.Brief(briefing), 0, _ -> {}));
+        }
     }
 
     boolean isReplaying() {

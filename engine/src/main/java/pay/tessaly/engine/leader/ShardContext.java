@@ -1,10 +1,21 @@
 package pay.tessaly.engine.leader;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import pay.tessaly.base.Archive;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.ShardFeed;
 
-/** Where one replica of a shard runs. */
-public record ShardContext(Reactor reactor, Shard shard, Archive archive, GatewayScheduler scheduler, ShardFeed feed) {}
+/**
+ * Where one replica of a shard runs.
+ *
+ * @param lastAnswers the node's count of answers from the gateway that a shard's next leader should hear of
+ */
+public record ShardContext(
+        Reactor reactor,
+        Shard shard,
+        Archive archive,
+        GatewayScheduler scheduler,
+        ShardFeed feed,
+        AtomicInteger lastAnswers) {}

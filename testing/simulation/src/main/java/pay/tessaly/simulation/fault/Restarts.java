@@ -8,6 +8,9 @@ import pay.tessaly.simulation.world.World;
 public final class Restarts {
     private static final long PATIENCE_MS = 10_000;
 
+    /** A node that is told to stop waits this long for the gateway's last answers. */
+    private static final long GATEWAY_WAIT_MS = 5000;
+
     private Restarts() {}
 
     /** Returns once another node leads the owner's shard. The restarted one may get it back later. */
@@ -22,6 +25,7 @@ public final class Restarts {
         Violation.unless(
                 world.time().passUntil(() -> !leader.leads(shard), PATIENCE_MS), "%s kept shard %s", leader, shard);
         awaitLeader(world, shard);
+        world.time().passUntil(() -> !leader.awaitsGateway(), GATEWAY_WAIT_MS);
         world.time().passMs(1000);
         leader.kill();
         leader.start();

@@ -90,6 +90,11 @@ public final class Machine {
         return requireNonNull(server).node();
     }
 
+    /** See {@link Server#awaitsGateway}. */
+    public boolean awaitsGateway() {
+        return requireNonNull(server).awaitsGateway();
+    }
+
     /** Null if it is down, or has no such replica loaded. */
     public @Nullable Inspection inspect(int shard) {
         return isUp() ? node().inspect(shard) : null;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -66,8 +68,40 @@ class GivenUpCallsTest extends DoubtWorld {
         assertThat(refunds).extracting(this::status).containsOnly("failed");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {400, 2000, 4000})
+    void slowlyRejectedRefundsFailAcrossASplit(long delayMs) {
+        world.gateway().delayIntercepted(delayMs);
+        List<String> refunds = refundsThatGet(REJECTION);
+        split();
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
     @Test
-    @ExpectedToFail(value = "slow-rejections-strand-refunds", withExceptions = AssertionError.class)
+    void refundsThatWereOnlyThrottledBeforeAPlannedRestartFailWhenTheyAreRejected() {
+        List<String> refunds = refundsThatGet(json(429, "{}"));
+        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        time.passMs(10_000);
+        answer(request -> request.target().equals("/v1/refunds"), REJECTION);
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
+    void aRefundWhoseLastCopyGoesUnansweredAfterTheHandOverDoesNotFail() {
+        world.gateway().delayIntercepted(2000);
+        List<String> refunds = refundsThatGet(json(502, ""));
+        answer(request -> request.target().equals("/v1/refunds"), REJECTION);
+        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("pending");
+    }
+
+    @Test
     void slowlyRejectedRefundsFailAcrossAPlannedRestart() {
         world.gateway().delayIntercepted(2000);
         List<String> refunds = refundsThatGet(REJECTION);

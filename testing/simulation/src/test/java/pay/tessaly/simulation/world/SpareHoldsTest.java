@@ -56,6 +56,23 @@ class SpareHoldsTest extends DoubtWorld {
         assertThat(spareHolds()).isZero();
     }
 
+    @Test
+    void aCallbackForAHoldThatComesAfterTheWatchHasItVoided() {
+        breach("\"error_completes_ms\": 1000000");
+        in("\"error_500_before\": 1", () -> order(CHECKOUT, "tok"));
+        time.passMs(1_010_000);
+        assertThat(spareHolds()).isOne();
+
+        world.gateway().callBack("""
+                {"operation": {"id": "%s", "type": "authorization", "status": "succeeded", "reference": "%s:a:order::1",
+                 "amount": 1500, "currency": "USD"}}""".formatted(
+                        made(AUTHORIZATION).getLast().id(),
+                        world.placement().orElseThrow().clusterName()));
+        time.passMs(30_000);
+
+        assertThat(spareHolds()).isZero();
+    }
+
     /** It has no row in the feed and its callback is lost, so only a search can find it, and that must stop some time. */
     @Test
     @ExpectedToFail(value = "second-holds-stay-on-cards", withExceptions = AssertionError.class)
