@@ -148,12 +148,16 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 && isBeingCaptured(checkout, asked.seller())
                 && orchestrator.find(key) == null) {
-            // A shopper's challenge may take an hour, which is too long to be told to try again at once.
-            return checkout.steps().authorization().hasSucceeded()
-                    ? Answer.unavailable("the gateway has yet to answer this leg's capture; send the refund again")
-                    : Answer.ok(Verdict.NOT_COMPLETED::writeReply);
+            return untilCaptured(checkout);
         }
         return refusal(key);
+    }
+
+    /** A shopper's challenge may take an hour, which is too long to be told to try again at once. */
+    private static Answer untilCaptured(Checkout checkout) {
+        return checkout.steps().authorization().hasSucceeded()
+                ? Answer.unavailable("the gateway has yet to answer a leg's capture; send the refund again")
+                : Answer.ok(Verdict.NOT_COMPLETED::writeReply);
     }
 
     private static boolean isBeingCaptured(Checkout checkout, String seller) {
@@ -162,13 +166,21 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         return legs != null && leg >= 0 && legs.state(leg) == PerLeg.State.CAPTURING;
     }
 
-    /** Restored books may lack refunds that the gateway made, so they can't say what remains. A repeat gets through. */
+    /** Restored books may lack refunds that the gateway made, so they can't say what remains. Nor is that known while a leg is being captured. A repeat gets through. */
     private @Nullable Answer screenFullRefund(CheckoutCommand.RefundAll asked) {
         if (orchestrator.show(FullRefund.key(asked.checkout(), asked.id())) != Verdict.NOT_FOUND) {
             return null;
         }
         if (RecoveryStage.of(context.reactor().view().placement()) != RecoveryStage.LIVE) {
             return Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
+        }
+        if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && checkout.order().legs().stream()
+                        .map(Order.Leg::seller)
+                        .filter(seller ->
+                                asked.seller().isEmpty() || asked.seller().equals(seller))
+                        .anyMatch(seller -> isBeingCaptured(checkout, seller))) {
+            return untilCaptured(checkout);
         }
         Answer paused = refusalIfPaused(Saga.key(asked.checkout(), asked.id()));
         int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout

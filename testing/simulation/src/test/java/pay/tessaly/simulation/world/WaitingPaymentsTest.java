@@ -33,6 +33,23 @@ class WaitingPaymentsTest {
     }
 
     @Test
+    void aFullRefundLeavesOutNoLegThatIsBeingCaptured() {
+        call(
+                "PUT",
+                "/v1/checkouts/c",
+                "{'shopper': 'u', 'currency': 'USD', 'payment_method': 'tok_slow_capture', 'capture': 'manual',"
+                        + " 'legs': [{'seller': 's', 'amount': 1000}, {'seller': 't', 'amount': 50}]}");
+        call("POST", "/v1/checkouts/c/legs/s/capture", "");
+        time.passMs(60_000);
+        call("POST", "/v1/checkouts/c/legs/t/capture", "");
+
+        Reply refund = call("PUT", "/v1/checkouts/c/full-refunds/f?wait=5", "{}");
+
+        assertThat(refund.text("status")).isEqualTo("succeeded");
+        assertThat(refund.number("amount")).isEqualTo(1050);
+    }
+
+    @Test
     void aFullRefundTakesNoSmallerRefundForItsPart() {
         order("tok", "");
         call("PUT", "/v1/checkouts/c/refunds/f.all-1?wait=5", "{'seller': 's', 'amount': 10}");
