@@ -76,10 +76,21 @@ full run fails unless every one of them notices.
 | Webhooks | Every event arrives, signed |
 | Operations | Replicas recover, moves end, writes go on in a partition, `verify` passes, `reconcile` exits as it should |
 
-A restore takes back the answers since its backup, so those count as unknown. No final status or entry is excused. Three things count as true only after a restore: `timed_out` for a checkout
-that was cut off before all its captures, a lost payout that is booked ahead of its sales, and a break that closes once its open checkout has been looked up.
+A restore takes back the answers since its backup, so those count as unknown. But each final one that left a trace at the gateway must come back, with its reason. No final status or entry is excused.
+These count as true only after a restore, as the manual says, and only where the gateway's record shows that nothing better can be known:
 
-**Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys, the new order types across a restore,
+| What | Only if |
+| --- | --- |
+| `timed_out` before its time | All captures were due at the loss, some were never made, and nothing was declined or voided |
+| A `declined` leg with no capture | Its capture was asked for before the backup ended |
+| No `per_leg` | Every leg's cancel was sent, and the lost cluster voided the hold |
+| No event for a pass | The lost cluster charged the shopper after the backup began |
+| A payout that its balance doesn't cover | The lost cluster made it |
+| A break | It is a row of the lost cluster's that the backup lacks or had open, and it ends as matched |
+
+Both restores have legs that end alone, pending funds and challenges. A backup of 0.2 can't, so there they begin once it is restored.
+
+**Not checked:** power cuts (a kill keeps the page cache), full disks, clock jumps, expired gateway keys,
 3-D Secure on a manual checkout, an unreported pass at a throttling gateway, the amount of `charged_back`, the 2 s failover, high rates, HTTP/2, TLS, keys and scopes, bad input, statements as CSV, timelines, tax, adjustments,
 schedules, a hold on all sellers, the rounding of partial refunds, and the console. Nor are these, which the simulation
 or an integration test has: a gateway that rejects a call for good, a gateway's new address, `--accept-data-loss`, callbacks

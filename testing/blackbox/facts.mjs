@@ -1,7 +1,7 @@
 import { LONGEST_HOLD_MS } from "./weather.mjs";
-import { group, isFinal, isOk, isRefusal, legIn, sum } from "./tools.mjs";
+import { group, hasEnded, isFinal, isOk, isRefusal, legIn, sum } from "./tools.mjs";
 
-/** @import { Answer, Call, Entry, Evidence } from "./types.js" */
+/** @import { Answer, Body, Call, Entry, Evidence } from "./types.js" */
 
 /** The path of the resource that an entry or operation belongs to. @param {Partial<Record<"checkout" | "refund" | "payout" | "seller", string>>} owner */
 export function pathOf({ checkout, refund, payout, seller }) {
@@ -115,13 +115,63 @@ export class Facts {
     return this.operationsOf(path).filter((each) => lost && each.type === type && each.created < lost.to);
   }
 
-  /** Whether this request came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
-  wasNeverMade({ verb, path, sent, done }) {
-    const { lost, resumed } = this.evidence;
-    const made = this.operationsOf(path).some(
-      ({ type, status, created }) =>
-        created < done && (verb === "put" ? type === "authorization" || status !== "declined" : type === "capture"),
+  /** Whether a backup can hold this checkout as open. @param {string | undefined} path */
+  mayBeOpenInBackup(path) {
+    const { lost } = this.evidence;
+    return lost !== undefined && this.asked(path, "put") < lost.backedUp && this.heard(path) > lost.from;
+  }
+
+  /**
+   * Whether a restore had to undo this checkout, with no reason at the gateway to go by: all its captures were due when
+   * the cluster was lost, some were never made, and nothing was declined or voided.
+   * @param {string} path @param {Body | undefined} body
+   */
+  wasCutOff(path, body) {
+    const { lost } = this.evidence;
+    const [holds = [], captures = [], voids = []] = ["authorization", "capture", "void"].map((type) =>
+      this.leftByLostCluster(path, type),
     );
+    const isUndoneByRestore = lost && this.heard(path, ({ reason }) => reason !== undefined) > lost.to;
+    if (!isUndoneByRestore || voids.length > 0 || [...holds, ...captures].some(({ status }) => status === "declined"))
+      return false;
+    if (holds.length === 0) return this.mayBeOpenInBackup(path);
+    const askedWhole = captures.length > 0 ? lost.to : lost.backedUp;
+    const wereDue = body?.capture !== "manual" || this.asked(path, "capture") < askedWhole;
+    return wereDue && captures.length < (body?.legs?.length ?? 0);
+  }
+
+  /** Whether a backup had this leg's capture open, and it never reached the gateway. @param {string} path @param {string} seller */
+  wasLegCutOff(path, seller) {
+    const { lost } = this.evidence;
+    return (
+      lost !== undefined &&
+      this.asked(path, "leg-capture", seller) < lost.backedUp &&
+      this.heard(path, (answer) => hasEnded(legIn(answer, seller))) > lost.to &&
+      !this.operationsOf(path).some((each) => each.type === "capture" && each.seller === seller)
+    );
+  }
+
+  /** A hold whose legs were all canceled leaves the same void as one that was canceled whole, and comes back as such. @param {string} path */
+  lostItsLegCancels(path) {
+    const { lost, finals } = this.evidence;
+    const { per_leg, legs = [] } = finals[path] ?? {};
+    return (
+      !per_leg &&
+      this.leftByLostCluster(path, "void").some(({ created }) => lost && created > lost.from) &&
+      legs.every(({ seller }) => lost && this.asked(path, "leg-cancel", seller) < lost.to) &&
+      this.operationsOf(path).every(({ type }) => type !== "capture")
+    );
+  }
+
+  /** Whether this request came between a restore and its resumption, and the gateway hadn't made it. @param {Call} call */
+  wasNeverMade({ verb, path, sent, done, seller }) {
+    const { lost, resumed } = this.evidence;
+    const made = this.operationsOf(path)
+      .filter((each) => !seller || each.seller === seller)
+      .some(
+        ({ type, status, created }) =>
+          created < done && (verb === "put" ? type === "authorization" || status !== "declined" : type === "capture"),
+      );
     return lost && done > lost.to && sent < (resumed?.to ?? Infinity) && !made;
   }
 }

@@ -8,11 +8,15 @@ import { hasEnded, isFinal, isOk, isRefusal, legIn, now, request, sleep } from "
 const SHIPPING_MS = 20_000;
 const DEFERRAL_MS = 25_000;
 
+/** @param {Intent} intent */
+export const defersFunds = ({ body }) => body?.legs?.some((leg) => leg.payable_at || leg.payable_on_release);
+
 /** Each leg is captured, reduced or canceled by itself, and some calls race. @param {Traffic} traffic @param {string} path @param {Dice} dice */
 export async function shipLegByLeg(traffic, path, dice) {
   const basket = traffic.basket(dice);
   const legs = basket.legs.map((leg) => (dice.chance(20) ? { ...leg, payable_on_release: true } : leg));
-  if (!(await traffic.create({ type: "checkout", path, body: { ...basket, legs, capture: "manual" } }, dice))) return;
+  const body = { ...basket, legs, capture: "manual" };
+  if (!(await traffic.create({ type: "checkout", path, body, byLeg: true }, dice))) return;
   const refunded = dice.chance(30) && dice.pick(legs);
   /** @param {Leg} leg */
   const ship = async (leg) => {
@@ -61,7 +65,7 @@ async function refund(traffic, path, { seller, amount }, dice) {
 }
 
 /** Releases a sold leg's funds, or waits for their time. @param {Traffic} traffic @param {string} path @param {Leg} leg @param {Dice} dice */
-async function deliver(traffic, path, { seller, payable_at, payable_on_release }, dice) {
+export async function deliver(traffic, path, { seller, payable_at, payable_on_release }, dice) {
   if (!payable_at && !payable_on_release) return;
   const funds = `${path}/legs/${seller}/funds`;
   await traffic.call("funds", funds);
@@ -85,13 +89,17 @@ export async function meetChallenge(traffic, path, dice) {
     const act = dice.chance(80) ? "pass" : "fail";
     const cancel = dice.chance(20) && traffic.insist("cancel", path);
     await sleep(dice.below(150));
-    const url = `${traffic.rig.gatewayUrl}${new URL(action.url).pathname}/${act}`;
-    const { sent, status } = await request("POST", url, "");
-    intent.challenge = { act, sent, status };
+    await answerChallenge(traffic, intent, action.url, act);
     if (dice.chance(70) || traffic.alwaysResumes) await traffic.insist("resume", path);
     await cancel;
   }
   await traffic.follow(path, dice);
+}
+
+/** @param {Traffic} traffic @param {Intent} intent @param {string} page @param {string} act */
+export async function answerChallenge({ rig }, intent, page, act) {
+  const { sent, status } = await request("POST", `${rig.gatewayUrl}${new URL(page).pathname}/${act}`, "");
+  intent.challenge = { act, sent, status };
 }
 
 /** One of a crowd, who asks once and leaves if refused. @param {Traffic} traffic @param {string} path @param {Dice} dice */

@@ -1,4 +1,6 @@
 // A backup under load, the loss of the cluster, and the manual's steps from `restore` to `recover --finish`.
+import { defersFunds } from "./marketplace.mjs";
+import { resend } from "./resending.mjs";
 import { SETTLE_MS, isFinal, isOk, isRefusal, now, request, sleep, sum, until } from "./tools.mjs";
 import { HEALTHY, LONGEST_HOLD_MS } from "./weather.mjs";
 import { ASKED_TYPES } from "./witnesses.mjs";
@@ -34,6 +36,7 @@ export async function restore(stage) {
   );
   const from = now();
   await step("a backup is taken under load", () => rig.tpayOf(rig.oldBuild, "backup", backup));
+  const backedUp = now();
   await rig.api("DELETE", "/v1/keys/leaked");
   await rig.gateway("POST", "/sim/chargebacks", { count: 10 });
   await rig.gateway("POST", "/sim/payout-returns", { count: 5 });
@@ -48,9 +51,11 @@ export async function restore(stage) {
       // The lost cluster's last calls run out, so that any later one is the copy's.
       sleep(LONGEST_HOLD_MS + 1000),
     ]);
-    script.lost = { from, to: now() };
+    script.lost = { from, backedUp, to: now() };
   });
   const again = stage.unsettledAt(from);
+  const deferring = traffic.intents.filter((intent) => defersFunds(intent) && !again.includes(intent));
+  traffic.optsIn = true;
   const writesAtLoss = await gatewayWrites(stage);
   await step("until `tpay promote`, the copy refuses work, and calls neither the gateway nor the webhook", async () => {
     const delivered = deliveries.length;
@@ -88,8 +93,10 @@ export async function restore(stage) {
     await until("the reinstated key works", 5, () => gets(kept, 200));
     if (!(await gets(leaked, 401))) throw new Error("a key that was revoked after the backup works");
   });
+  let promoted = now();
   await step("the copy is promoted, loses a node at once, and still refuses payouts", async () => {
     await rig.tpay("promote");
+    promoted = now();
     await rig.bounce(dice.pick(rig.names()));
     await rig.whole();
     await expectPayoutRefused(stage, "too-early");
@@ -97,10 +104,11 @@ export async function restore(stage) {
   await step("clients send again what was open at the backup or came later, and all of it is answered", async () => {
     // New shoppers would only pile up behind the wait, so they come back when it is over.
     traffic.arriving = false;
-    const { answered } = await traffic.resend(again);
+    const saved = new Set(traffic.calls.filter(isOk).map(({ path }) => path));
+    const { answered } = await resend(traffic, [...again, ...deferring.filter(({ path }) => saved.has(path))]);
     await rig.gateway("PUT", "/sim/weather", HEALTHY);
     const late = new AbortController();
-    const timeUp = sleep(ANSWERED_MS, "late", { signal: late.signal }).catch(() => {});
+    const timeUp = sleep(promoted + ANSWERED_MS - now(), "late", { signal: late.signal }).catch(() => {});
     const outcome = await Promise.race([answered, timeUp]);
     late.abort();
     traffic.play();

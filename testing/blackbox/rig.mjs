@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
 import { appendFileSync, closeSync, openSync } from "node:fs";
@@ -52,6 +52,12 @@ export class Rig {
   /** @param {string} line */
   log(line) {
     appendFileSync(`${this.folder}/steps.log`, `${new Date().toISOString()} ${line}\n`);
+  }
+
+  /** @param {string} release such as 0.2 */
+  isFoundedOn(release) {
+    const env = { ...process.env, TPAY_LIB: this.oldBuild };
+    return this.oldBuild !== "" && execFileSync(TPAY, ["--version"], { env }).includes(` ${release}.`);
   }
 
   names = () => [...this.nodes.keys()];

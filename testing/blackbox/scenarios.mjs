@@ -284,7 +284,7 @@ async function overlaps(stage) {
 
 /**
  * One that `upgrades` starts on the build of `--upgrade-from`, and is left out without it if it `needsOldBuild`.
- * One that `losesWork` has no accountants. One that `optsIn` has the marketplace's shoppers too.
+ * One that `losesWork` has no accountants. One that `optsIn` has the marketplace's shoppers too, on a build that takes them.
  * One that `grows` has the default number of shards, and one that `throttles` limits its gateway.
  * @typedef {Partial<Record<"relayed" | "upgrades" | "needsOldBuild" | "losesWork" | "optsIn" | "grows" | "throttles", boolean>>} Traits
  * @typedef {Traits & {nodes: number, play(stage: Stage): Promise<void>}} Scenario
@@ -296,8 +296,8 @@ export const SCENARIOS = {
   growing: { nodes: 3, optsIn: true, grows: true, play: growing },
   overlaps: { nodes: 3, optsIn: true, relayed: true, play: overlaps },
   overload: { nodes: 3, optsIn: true, throttles: true, play: overload },
-  restore: { nodes: 3, losesWork: true, play: restore },
-  "old-backup": { nodes: 3, losesWork: true, upgrades: true, needsOldBuild: true, play: restore },
+  restore: { nodes: 3, optsIn: true, losesWork: true, play: restore },
+  "old-backup": { nodes: 3, optsIn: true, losesWork: true, upgrades: true, needsOldBuild: true, play: restore },
   "dead-peer": { nodes: 3, optsIn: true, play: deadPeer },
   upgrade: { nodes: 3, upgrades: true, needsOldBuild: true, play: upgrade },
   "late-facts": { nodes: 3, play: lateFacts },

@@ -93,7 +93,7 @@ export class Stage {
     if (!scenario) throw new Error(`no scenario is called ${this.name}`);
     await rig.found(scenario, this.seed);
     if (rig.oldBuild) script.oldUntil = Number.MAX_VALUE;
-    traffic.optsIn = scenario.optsIn ?? false;
+    traffic.optsIn = (scenario.optsIn ?? false) && !rig.isFoundedOn("0.2");
     traffic.alwaysResumes = scenario.throttles ?? false;
     await receiveWebhooks(rig, deliveries);
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));

@@ -1,11 +1,10 @@
-import { once, setMaxListeners } from "node:events";
+import { setMaxListeners } from "node:events";
 import { deferFunds, meetChallenge, rush, shipLegByLeg } from "./marketplace.mjs";
 import { Dice, isFinal, isOk, isRefusal, isUnknown, now, sleep } from "./tools.mjs";
 
 /** @import { Answer, Body, Call, Intent, Verb } from "./types.js" */
 
 const CHECKOUTS_PER_S = 110;
-const RESENDS_PER_S = 200;
 /** Arrivals past either limit are left out and counted, or on a starved machine the check would choke itself. */
 const MAX_OPEN_CLIENTS = 2500;
 const MAX_LATE_MS = 150;
@@ -36,7 +35,7 @@ export class Traffic {
   optsIn = false;
   /** At a gateway's limit, a pass that nobody reports is not promised to be found in time. */
   alwaysResumes = false;
-  /** After a restore, a shop that still wants a capture asks again once it is told of the resume. */
+  /** After a restore, a shop goes on with what it still wants once it is told of the resume. */
   resumed = new AbortController();
   #rushed = 0;
   #shipping = new AbortController();
@@ -100,37 +99,6 @@ export class Traffic {
     this.shipEverything();
     while (this.clients.size > 0) await Promise.all(this.clients);
     this.giveUpAt = Infinity;
-  }
-
-  /**
-   * After a restore, clients send again whatever may have been saved.
-   * @param {Intent[]} intents @returns {Promise<{answered: Promise<unknown>}>} once the last client has begun
-   */
-  async resend(intents) {
-    setMaxListeners(0, this.resumed.signal);
-    const cancelled = new Set(this.calls.filter(({ verb }) => verb === "cancel").map(({ path }) => path));
-    /** A refund waits for the answers about its checkout. @type {Map<string | undefined, Promise<unknown>>} */
-    const resent = new Map();
-    const start = now();
-    for (const [index, { path, body, of }] of intents.entries()) {
-      const ending = cancelled.has(path) ? "cancel" : body?.capture === "manual" ? "capture" : undefined;
-      const answered = Promise.resolve(resent.get(of)).then(async () => {
-        const put = await this.insist("put", path, body);
-        return { put, end: isOk(put) && ending ? await this.insist(ending, path) : undefined };
-      });
-      resent.set(path, answered);
-      const goOn = async () => {
-        const { put, end } = await answered;
-        if (end?.answer.code === "never_made") {
-          if (!this.resumed.signal.aborted) await once(this.resumed.signal, "abort");
-          await this.insist("capture", path);
-        }
-        if (isOk(put)) await this.follow(path, new Dice(path));
-      };
-      this.spawn(goOn());
-      while (index > ((now() - start) / 1000) * RESENDS_PER_S) await sleep(10);
-    }
-    return { answered: Promise.all(resent.values()) };
   }
 
   /** @param {Verb} verb @param {string} path @param {Body} [body] @param {string} [seller] of the leg @returns {Promise<Call>} */

@@ -72,6 +72,8 @@ export type Intent = {
   body?: Body;
   seller?: string;
   of?: string;
+  /** Its legs are captured and canceled one by one. */
+  byLeg?: boolean;
   /** What the shopper did on the gateway's page. */
   challenge?: { act: string; sent: number; status: number };
 };
@@ -165,8 +167,8 @@ export type Script = {
   steps: { name: string; problem?: string }[];
   runs: Run[];
   planted: { kind: string; operation: string }[];
-  /** From the start of a backup until its restored cluster starts. */
-  lost?: { from: number; to: number };
+  /** From the start of a backup until its restored cluster starts. The backup has nothing from after `backedUp`. */
+  lost?: { from: number; backedUp: number; to: number };
   /** From the start of `recover --resume` until every node knows of it. */
   resumed?: { from: number; to: number };
   /** The refunds and payouts that `recover --fail` ended, as owner/id. */

@@ -1,7 +1,7 @@
 // Promises about the answers that clients get.
 import { isDeepStrictEqual } from "node:util";
 import { tamper, tamperFinal } from "../facts.mjs";
-import { CLOCK_SLACK_MS, SETTLE_MS, isFinal, isOk, isRefusal, isUnknown } from "../tools.mjs";
+import { CLOCK_SLACK_MS, SETTLE_MS, isFinal, isOk, isRefusal, isUnknown, legIn } from "../tools.mjs";
 
 /** @import { Body, Call, Pledge } from "../types.js" */
 
@@ -60,6 +60,34 @@ export const CLIENT_PROMISES = [
       }
     },
     spoil: (facts) => tamperFinal(facts, ({ legs }) => legs, { legs: [] }),
+  },
+  {
+    name: "What a lost cluster showed as final comes back so, if the gateway has it",
+    check(facts, expect) {
+      const { lost, calls, finals } = facts.evidence;
+      for (const call of calls.filter((call) => lost && call.sent < lost.to && call.verb !== "balance" && isOk(call))) {
+        const { path, answer: was } = call;
+        const is = finals[path];
+        const wasVoided = facts.leftByLostCluster(path, "void").length > 0;
+        const wasDeclined = was.reason === "authorization_declined" || was.reason === "declined";
+        if (["completed", "succeeded", "returned"].includes(was.status ?? ""))
+          expect(is?.status === was.status, was, is);
+        else if (was.status === "paid") expect(is?.status === "paid" || is?.status === "returned", was, is);
+        else if (was.status === "compensated" && (wasVoided || wasDeclined))
+          expect(
+            is?.status === was.status && is.reason === was.reason && is.decline_code === was.decline_code,
+            was,
+            is,
+          );
+        else if (was.status === "compensated" || was.status === "failed")
+          expect(!is || is.status === was.status, was, is);
+        for (const leg of was.per_leg ? (was.legs ?? []).filter(({ status }) => status === "captured") : []) {
+          const kept = legIn(is, leg.seller);
+          expect(kept?.status === "captured" && isDeepStrictEqual(kept.capture, leg.capture), was, is);
+        }
+      }
+    },
+    spoil: (facts) => tamperFinal(facts, ({ status }) => status === "completed", { status: "compensated" }),
   },
   {
     name: "2 Everything is final within 60 s of the heal",
@@ -228,20 +256,16 @@ export const CLIENT_PROMISES = [
         const clockStart = facts.asked(path, body?.capture === "manual" ? "capture" : "put");
         const timeoutS = body?.three_d_secure?.timeout_s ?? body?.timeout_s ?? 0;
         const expires = facts.callsOn(path).find(({ answer }) => answer.action)?.answer.action?.expires_at;
-        // A restore undoes what was due to be captured when the cluster was lost, and was neither captured whole nor voided.
-        const wasCutOff =
-          facts.asked(path, "put") < (facts.evidence.lost?.to ?? 0) &&
-          (clockStart < (facts.evidence.lost?.to ?? 0) ||
-            facts.leftByLostCluster(path, "authorization").length === 0) &&
-          facts.leftByLostCluster(path, "capture").length < (final.legs?.length ?? 0) &&
-          facts.leftByLostCluster(path, "void").length === 0;
         /** @type {Record<string, boolean>} */
         const truths = {
           authorization_declined: declined("authorization"),
-          capture_declined: declined("capture"),
-          canceled: facts.asked(path, final.per_leg ? "leg-cancel" : "cancel") < undone,
+          capture_declined:
+            declined("capture") || (final.legs ?? []).some(({ seller }) => facts.wasLegCutOff(path, seller)),
+          canceled:
+            facts.asked(path, final.per_leg || facts.lostItsLegCancels(path) ? "leg-cancel" : "cancel") < undone,
           timed_out:
-            wasCutOff || undone >= (expires ? Date.parse(expires) - CLOCK_SLACK_MS : clockStart + timeoutS * 1000),
+            facts.wasCutOff(path, body) ||
+            undone >= (expires ? Date.parse(expires) - CLOCK_SLACK_MS : clockStart + timeoutS * 1000),
         };
         expect(truths[final.reason ?? ""], path, final);
       }

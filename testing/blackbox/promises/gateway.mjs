@@ -4,7 +4,7 @@ import { CLOCK_SLACK_MS, group, sum } from "../tools.mjs";
 import { ASKED_TYPES } from "../witnesses.mjs";
 
 /** @import { Facts } from "../facts.mjs" */
-/** @import { Answer, Operation, Pledge } from "../types.js" */
+/** @import { Answer, Break, Operation, Pledge } from "../types.js" */
 
 /** @type {Record<string, string>} */
 const CAUSES = {
@@ -49,17 +49,42 @@ function checkoutIsTrue(facts, path, final) {
 
 /**
  * What an operator ended must read `declined`. Anything else may only if the gateway declined it, or had
- * charged its leg back before it was sent.
+ * taken so much of its leg back, before it was sent, that the shopper would have got more than they paid.
  * @param {Facts} facts @param {string} path @param {Answer} final
  */
-function isDeclineTrue(facts, path, { reason, decline_code, seller }) {
+function isDeclineTrue(facts, path, { reason, decline_code, seller, amount = 0 }) {
   const [owner, , id] = path.split("/").slice(3);
   if (facts.evidence.ended?.includes(`${owner}/${id}`)) return reason === "declined";
   if (decline_code === "charged_back") {
     const captures = facts.moved(`/v1/checkouts/${owner}`, "capture").filter((each) => each.seller === seller);
-    return facts.operationsOf(path).length === 0 && captures.some((each) => facts.totalUnder(each, "chargeback") > 0);
+    /** @param {Operation} capture */
+    const leavesTooLittle = (capture) => {
+      const earlier = facts
+        .childrenOf(capture.id)
+        .filter(({ created }) => created < facts.heard(path) + CLOCK_SLACK_MS);
+      const taken = earlier.filter(({ type }) => type === "chargeback" || type === "refund");
+      return (
+        taken.some(({ type }) => type === "chargeback") && sum(taken, (each) => each.amount) + amount > capture.amount
+      );
+    };
+    return reason === "declined" && facts.operationsOf(path).length === 0 && captures.some(leavesTooLittle);
   }
   return reason !== "declined" || facts.operationsOf(path).some(({ status }) => status === "declined");
+}
+
+/**
+ * A row that the backup lacks, or that is of a checkout which was open in it, is a break until the restore has booked it.
+ * @param {Facts} facts @param {Break} found @param {Operation} operation
+ */
+function isRowThatRestoreFound(facts, { cause, resolution }, operation) {
+  const { lost } = facts.evidence;
+  return (
+    lost &&
+    cause === "missing_in_ledger" &&
+    resolution === "matched" &&
+    operation.created < lost.to &&
+    (operation.decided > lost.from || (!operation.refund && facts.mayBeOpenInBackup(pathOf(operation))))
+  );
 }
 
 /** @type {Pledge[]} */
@@ -132,7 +157,7 @@ export const GATEWAY_PROMISES = [
     name: "Each planted break is found once with its cause, and no false one",
     check(facts, expect) {
       const {
-        evidence: { planted, breaks, operations, lost },
+        evidence: { planted, breaks, operations },
         breaksOf,
       } = facts;
       for (const { kind, operation } of planted) {
@@ -155,9 +180,7 @@ export const GATEWAY_PROMISES = [
           found.cause === "unknown_row"
             ? operation?.type === "reserve_hold"
             : planted.some((each) => each.operation === found.gateway_operation) ||
-              (lost && (operation?.decided ?? 0) > lost.from) ||
-              // A checkout that was open in the backup has its rows as breaks until it has been looked up.
-              (lost && found.resolution === "matched" && facts.heard(pathOf(operation ?? {})) > lost.from);
+              (operation && isRowThatRestoreFound(facts, found, operation));
         expect(isTrue, found, operation);
       }
     },

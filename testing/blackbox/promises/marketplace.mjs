@@ -13,8 +13,8 @@ const isOnLeg = ({ verb }) => verb === "leg-capture" || verb === "leg-cancel";
 const eventsByCheckout = ({ evidence }) =>
   group(evidence.eventTail.items, ({ type, data }) => `${type} /v1/checkouts/${data.checkout ?? data.id}`);
 
-/** Whether a call's answer foretold what became of its leg. @param {Call} call @param {Answer} final */
-function foretells({ verb, status, answer, seller, terms }, final) {
+/** Whether a call's answer foretold what became of its leg. @param {Facts} facts @param {Call} call @param {Answer} final */
+function foretells(facts, { path, verb, status, answer, seller, terms }, final) {
   const leg = legIn(final, seller);
   const wasTried = leg?.status === "captured" || leg?.status === "declined";
   const hasTerms = leg?.capture?.amount === (terms?.amount ?? leg?.amount);
@@ -29,7 +29,7 @@ function foretells({ verb, status, answer, seller, terms }, final) {
   const truths = {
     leg_already_captured: hasNoHold || (wasTried && (verb === "leg-cancel" || !hasTerms)),
     leg_already_canceled: verb === "leg-capture" && leg?.status === "canceled",
-    already_compensated: verb === "leg-capture" && hasNoHold,
+    already_compensated: verb === "leg-capture" && (hasNoHold || facts.lostItsLegCancels(path)),
   };
   return truths[answer.code ?? ""];
 }
@@ -52,10 +52,12 @@ const deferredLegs = (facts) =>
 export const MARKETPLACE_PROMISES = [
   {
     name: "A call on a leg does what its answer says",
-    check({ calls, evidence }, expect) {
+    check(facts, expect) {
+      const { calls, evidence } = facts;
       for (const call of calls.filter((call) => isOnLeg(call) && (isOk(call) || call.status === 409))) {
         const final = evidence.finals[call.path];
-        expect(final && foretells(call, final), call, final);
+        const isUnmade = call.verb === "leg-capture" && call.answer.code === "never_made";
+        expect(isUnmade ? facts.wasNeverMade(call) : final && foretells(facts, call, final), call, final);
       }
     },
     spoil: ({ evidence }) => ({
@@ -84,7 +86,8 @@ export const MARKETPLACE_PROMISES = [
           /** @type {Record<string, unknown>} */
           const truths = {
             captured: hasItsShare(leg),
-            declined: tries.length > 0 && tries.every((each) => each.status === "declined"),
+            declined:
+              tries.length > 0 ? tries.every((each) => each.status === "declined") : facts.wasLegCutOff(path, seller),
             canceled:
               tries.length === 0 &&
               (reason ? facts.asked(path, "leg-cancel", seller) < ended : final.status === "compensated"),
@@ -153,14 +156,20 @@ export const MARKETPLACE_PROMISES = [
     check(facts, expect) {
       const eventsOf = eventsByCheckout(facts);
       for (const { path, challenge, final } of facts.saved.filter(({ body }) => body?.three_d_secure)) {
-        const actions = facts.callsOn(path).flatMap(({ answer }) => answer.action ?? []);
+        const calls = facts.callsOn(path);
+        const actions = calls.filter(isOk).flatMap(({ answer }) => answer.action ?? []);
+        // A challenge that a restore had lost counts its time anew.
+        const expires = calls.findLast(({ answer }) => answer.action)?.answer.action?.expires_at;
         const passed = challenge?.act === "pass" && challenge.status !== 409 ? challenge.sent : Infinity;
-        const isInTime = passed < Date.parse(actions[0]?.expires_at ?? "") + CLOCK_SLACK_MS;
+        const isInTime = passed < Date.parse(expires ?? "") + CLOCK_SLACK_MS;
         const captures = facts.operationsOf(path).filter(({ type }) => type === "capture");
         const [begun, ended] = ["requires_action", "authenticated"].map((is) => eventsOf(`checkout.${is} ${path}`));
+        // A restore brings back the outcome, and not the steps on the way to it.
+        const { lost } = facts.evidence;
+        const isPassKept = captures.some(({ created }) => !lost || created < lost.from || created > lost.to);
         const isTold =
           (actions.length > 0 ? begun?.length === 1 : (begun?.length ?? 0) <= 1) &&
-          (captures.length > 0 ? ended?.length === 1 : (ended?.length ?? 0) <= Number(isInTime));
+          (isPassKept ? ended?.length === 1 : (ended?.length ?? 0) <= Number(isInTime));
         const isSteady = actions.every((each) => isDeepStrictEqual(each, actions[0]));
         const mayCharge = captures.every(({ created }) => isInTime && created + CLOCK_SLACK_MS > passed);
         expect(mayCharge && isTold && isSteady, path, { mayCharge, isTold }, challenge, actions[0], final, captures);
