@@ -22,6 +22,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     /** HTTP sets no limit. This one is for the status line, and again for the headers. */
     private static final int HEAD_BYTES_MAX = 256 << 10;
 
+    /** The decoder's status for what is no status line. */
+    private static final int UNREADABLE = 999;
+
     private final Channel channel;
     private final Origin origin;
     private final Runnable onRoom;
@@ -95,19 +98,23 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         Call call = current;
-        if (call == null || broken || part.decoderResult().isFailure()) {
+        if (call == null || broken) {
             abort();
             return;
         }
-        // Informational answers come before the real one.
-        if (part instanceof HttpResponse head && head.status().code() >= 200) {
+        // Informational answers come before the real one. A notice needs only the status, however the rest is framed.
+        if (part instanceof HttpResponse head
+                && head.status().code() >= 200
+                && head.status().code() != UNREADABLE) {
             heard = true;
             bodyBytes = 0;
             keepAlive = HttpUtil.isKeepAlive(head);
             call.status = head.status().code();
             call.headers = new Http1HeadersView(head.headers());
         }
-        if (part instanceof HttpContent piece && call.status != 0) {
+        if (part.decoderResult().isFailure()) {
+            abort();
+        } else if (part instanceof HttpContent piece && call.status != 0) {
             onBody(call, piece);
         }
     }

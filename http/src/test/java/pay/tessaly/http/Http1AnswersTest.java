@@ -92,6 +92,31 @@ class Http1AnswersTest {
         }
     }
 
+    @ParameterizedTest(name = "{index}")
+    @ValueSource(
+            strings = {
+                "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+                OK + "Content-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+                OK + "Content-Length: two\r\n\r\nok",
+                OK + "Server: old\r\n"
+            })
+    void onlyANoticeTakesAnAnswerThatIsFramedWrongly(String answer) throws IOException {
+        var notice = send(notices, 20_000);
+        answerWith(answer).close();
+        assertThat(notice.join().status()).isEqualTo(200);
+
+        var call = send(calls, 20_000);
+        answerWith(answer).close();
+        assertThat(call.join()).isEqualTo(Response.NO_ANSWER);
+    }
+
+    @Test
+    void aNoticeNeedsAStatusLine() throws IOException {
+        var notice = send(notices, 20_000);
+        answerWith("ok, thanks\r\n\r\n").close();
+        assertThat(notice.join()).isEqualTo(Response.NO_ANSWER);
+    }
+
     @Test
     void aNoticeWaitsForASlowHandshake() throws Exception {
         var secure = HttpClient.forNotices(
