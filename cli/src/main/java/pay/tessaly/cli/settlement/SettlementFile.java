@@ -42,7 +42,9 @@ public final class SettlementFile {
             Map.entry("fee", -1),
             Map.entry("bank_transfer", 0));
 
-    private static final Pattern NEGATIVE = Pattern.compile("[-−] ?(.+)|\\((.+)\\)|(.+)-");
+    /** Its groups together are the amount without its sign. A currency's symbol may stand outside the sign. */
+    private static final Pattern NEGATIVE = Pattern.compile("(\\p{Sc} ?)?(?:[-−] ?(.+)|\\((.+)\\)( ?\\p{Sc})?)|(.+)-");
+
     private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
     private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}\\p{Cf}]+");
@@ -96,7 +98,7 @@ public final class SettlementFile {
     }
 
     private static String unsigned(String amount) {
-        return NEGATIVE.matcher(amount).replaceFirst("$1$2$3").replace("+", "");
+        return NEGATIVE.matcher(amount).replaceFirst("$1$2$3$4$5").replace("+", "");
     }
 
     private void forEachRecord(BiConsumer<CsvRecord, List<String>> withHeader) throws IOException {
@@ -217,9 +219,8 @@ public final class SettlementFile {
 
     /** Money that goes out may be written as a negative number. */
     private long net(long line, String written, int sign, String currency) {
-        Matcher negative = NEGATIVE.matcher(written);
-        boolean isNegative = sign <= 0 && negative.matches();
-        String text = isNegative ? negative.replaceFirst("$1$2$3") : written.substring(written.startsWith("+") ? 1 : 0);
+        boolean isNegative = sign <= 0 && NEGATIVE.matcher(written).matches();
+        String text = isNegative ? unsigned(written) : written.substring(written.startsWith("+") ? 1 : 0);
         try {
             return (isNegative || sign < 0 ? -1 : 1) * amounts.toMinorUnits(text, currency, this::decimalMark);
         } catch (IllegalArgumentException rule) {

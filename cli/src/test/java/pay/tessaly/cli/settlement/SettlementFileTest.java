@@ -142,6 +142,13 @@ class SettlementFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"-$13.00", "($13.00)", "$(13.00)", "$ (13.00)", "$-13.00", "€ -13,00", "(13,00) €"})
+    void itsSymbolMayStandOnEitherSideOfItsSign(String amount) throws IOException {
+        assertThat(read(HEADER + "op_a,fee,USD,\"" + amount + '"', UTF_8, Amounts.MAJOR))
+                .containsExactly("op_a -1300 USD");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             op_a,capture,USD,25.99 | line 2: the amount is '25.99'
             op_a,capture,USD,1.2E+11 | line 2: the amount is '1.2E+11'
