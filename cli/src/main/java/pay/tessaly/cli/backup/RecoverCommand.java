@@ -84,6 +84,12 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             report.put("stage", "live");
         }
         addOpenRuns(report.putArray("open_runs"));
+        ArrayNode paused = report.putArray("paused");
+        remote().get("/v1/intake").forEachEntry((kind, state) -> {
+            if (state.asString("").equals("paused")) {
+                paused.add(kind);
+            }
+        });
         output.say(report, describe(report));
         return 0;
     }
@@ -159,6 +165,13 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
     }
 
+    private static String describeResumed(JsonNode paused) {
+        return paused.isEmpty()
+                ? "Payments are resumed."
+                : "The restore's pause has ended, but an operator's is still in force. End it with `tpay resume "
+                        + joined(paused) + "`.";
+    }
+
     private static String joined(JsonNode ids) {
         return ids.valueStream().map(JsonNode::asString).collect(Collectors.joining(" "));
     }
@@ -194,7 +207,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         lines.add(paused ? """
                 New payments are still paused, since the gateway lists neither pending payouts nor requests that failed.
-                Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : "Payments are resumed.");
+                Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : describeResumed(report.path("paused")));
         if (finish) {
             lines.add("The gateway is no longer searched first.");
         }

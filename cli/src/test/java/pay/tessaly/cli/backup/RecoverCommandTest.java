@@ -44,6 +44,18 @@ class RecoverCommandTest {
         assertThat(said).containsPattern("payout runs .*: open\\R");
     }
 
+    @Test
+    void aPauseFromTheBackupIsNamed() throws IOException, InterruptedException {
+        String said = recover(exchange -> StubNode.answer(
+                exchange,
+                200,
+                exchange.getRequestURI().getPath().endsWith("/intake")
+                        ? "{\"checkouts\": \"paused\", \"refunds\": \"open\"}"
+                        : "{\"stage\": \"searching\", \"caught_up\": true}"));
+
+        assertThat(said).contains("`tpay resume checkouts`").doesNotContain("Payments are resumed");
+    }
+
     private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
         try (StubNode node = new StubNode(cluster)) {
             String java = ProcessHandle.current().info().command().orElseThrow();
