@@ -205,6 +205,36 @@ export function exactlyOnceTests() {
     await press("Close");
   });
 
+  test("so is a full refund, and a payout that came back", async () => {
+    await sell("all-returned");
+    await visit("checkouts/all-returned");
+    await loseAnswer(/full-refunds\/console-.*wait/);
+    await press("Give back all");
+    await press("Give back all");
+    await see("This refund may have gone through");
+    await press("Close");
+    const { entries } = await until("/v1/checkouts/all-returned/entries", (all) => all.entries.length === 3);
+    await simulate("failures", { operation: entries[2].gateway_operation });
+    await see("Failed later");
+    await press("Give back all");
+    await see("failed later in whole or in part");
+    await press("Close");
+
+    await visit("sellers/all-returned?show=payouts");
+    await loseAnswer(/payouts\/console-.*wait/);
+    await send("Pay out USD", "Pay out", "3");
+    await see("This payout may have gone through");
+    await press("Close");
+    const paid = await until("/v1/sellers/all-returned/statement?currency=USD", (all) =>
+      all.entries.some((/** @type {{kind: string}} */ each) => each.kind === "payout_paid"),
+    );
+    await simulate("payout-returns", { operation: paid.entries.at(-1).gateway_operation });
+    await see("$3.00 came back");
+    await press("Pay out USD");
+    await see("An earlier payout of $3.00 was made, but $3.00 came back");
+    await press("Close");
+  });
+
   test("a lost refund that failed is said to have failed, and the corrected one is made", async () => {
     await sell("too-much");
     await visit("checkouts/too-much");

@@ -28,16 +28,16 @@ async function outcome(noun, { amount, currency, status, reason = "" }, left) {
   return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
 }
 
+/** Only the checkout's list of refunds says so. @type {(saved: Transfer, listed: Refund[]) => boolean} */
+const hasFailedLate = (saved, listed) => listed.some((each) => each.id === saved.id && each.failed_late);
+
 /** @type {(checkout: Checkout, refunds: Refund[]) => void} */
 export function refund({ id, legs, currency }, refunds) {
   const once = new Once(
     "refund",
     url`/v1/checkouts/${id}/refunds`,
     (saved) => `of ${money(saved.amount, currency)}`,
-    (saved) =>
-      refunds.some((each) => each.id === saved.id && each.failed_late)
-        ? "failed later, and the shopper didn't get it"
-        : undefined,
+    (saved) => (hasFailedLate(saved, refunds) ? "failed later, and the shopper didn't get it" : undefined),
   );
   const sellers = choice(
     "Seller",
@@ -71,15 +71,22 @@ export function refund({ id, legs, currency }, refunds) {
 
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
-/** @param {Checkout} checkout */
-export function refundAll({ id, currency }) {
+/** @type {(checkout: Checkout, refunds: Refund[]) => void} */
+export function refundAll({ id, currency }, refunds) {
   const list = url`/v1/checkouts/${id}/full-refunds`;
+  /** @type {Once<Transfer & {refunds: Refund[]}>} */
   const once = new Once(
     "refund",
     list,
     (saved) => `of all that remained, ${money(saved.amount, currency)},`,
-    ({ status }) =>
-      status === "failed" ? "was declined in whole or in part; the list of refunds shows which" : undefined,
+    (saved) => {
+      if (saved.status === "failed") {
+        return "was declined in whole or in part; the list of refunds shows which";
+      }
+      return saved.refunds.some((part) => hasFailedLate(part, refunds))
+        ? "failed later in whole or in part; the list of refunds shows which"
+        : undefined;
+    },
     false,
   );
   ask(
@@ -118,6 +125,8 @@ export function payOut(seller, currency, payable) {
     "payout",
     url`/v1/sellers/${seller}/payouts`,
     (saved) => `of ${money(saved.amount, saved.currency)}`,
+    (saved) =>
+      saved.returned_amount ? `was made, but ${money(saved.returned_amount, saved.currency)} came back` : undefined,
   );
   const left = async () => {
     /** @type {{balance: Amount}} */

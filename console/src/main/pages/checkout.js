@@ -128,7 +128,7 @@ const actions = (checkout, refunds) =>
       h(
         "div.actions",
         {},
-        button("Give back all", () => refundAll(checkout)),
+        button("Give back all", () => refundAll(checkout, refunds)),
         button("Refund", () => refund(checkout, refunds)),
       ),
   ];
