@@ -1,6 +1,8 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement;
 
@@ -10,6 +12,7 @@ public final class FeedRows {
     private static final int MAX_ID_CHARS = 32;
     private static final int CURRENCY_CHARS = 3;
     private static final int MAX_SHOWN_CHARS = 64;
+    private static final Pattern TYPE_IN_DETAIL = Pattern.compile("type '([^']+)', amount '");
 
     private FeedRows() {}
 
@@ -30,6 +33,15 @@ public final class FeedRows {
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
                 .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));
         return unknown(id, currency, amountText, detail);
+    }
+
+    /** Whether all that is known to be wrong with a row is that the protocol lacks its type. Its cells fit, so its id is whole. */
+    static boolean isOfForeignType(Movement row) {
+        Matcher detail = TYPE_IN_DETAIL.matcher(row.detail());
+        return row.type().isUnknown()
+                && isId(row.id())
+                && detail.lookingAt()
+                && Movement.Type.named(detail.group(1).strip().toLowerCase(Locale.ROOT)) == null;
     }
 
     /** It has the currency and the amount if both can be read. */

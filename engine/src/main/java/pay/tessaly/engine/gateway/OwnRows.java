@@ -16,6 +16,9 @@ final class OwnRows {
     /** A row's id may be garbled, and then only the search can show its operation. This is twice the longest lag of any profile. */
     private static final long DISOWNED_FOR_MS = 600_000;
 
+    /** A row of a type of the gateway's own is of no operation once its id is disowned. A brief fault mustn't pass for that. */
+    private static final long FOREIGN_FOR_MS = 20_000;
+
     /** The first and the last read that didn't show the call's operation. */
     private record Denials(long firstMs, long lastMs) {}
 
@@ -43,7 +46,7 @@ final class OwnRows {
 
     /** Whether an operator's word may stand against them. */
     boolean areDisowned() {
-        return all().map(this::denialsOf).allMatch(each -> each.lastMs - each.firstMs >= DISOWNED_FOR_MS);
+        return all().allMatch(row -> deniedForMs(row) >= DISOWNED_FOR_MS);
     }
 
     /** The id that should be read next, or null. */
@@ -76,6 +79,10 @@ final class OwnRows {
         return denials.getOrDefault(row.id(), UNREAD);
     }
 
+    private long deniedForMs(Movement row) {
+        return denialsOf(row).lastMs - denialsOf(row).firstMs;
+    }
+
     /** A late fact's row has its parent's reference, and another id. */
     private Stream<Movement> all() {
         if (!CallSafety.movesMoney(ref.kind())) {
@@ -90,6 +97,9 @@ final class OwnRows {
     }
 
     private boolean mayBeOwn(Movement unknown) {
+        if (deniedForMs(unknown) >= FOREIGN_FOR_MS && FeedRows.isOfForeignType(unknown)) {
+            return false;
+        }
         InFlightCall open = dispatcher.find(ref);
         return open == null
                 || unknown.currency().isEmpty()

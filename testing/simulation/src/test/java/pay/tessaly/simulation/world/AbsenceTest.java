@@ -129,7 +129,8 @@ class AbsenceTest extends DoubtWorld {
     @ValueSource(
             strings = {
                 "op_none,payout,%s:p:a:p:1,,USD,100,t",
-                "op_none,attempt,%s:p:a:p:1,,USD,n/a,t",
+                "op_none,payout,%s:p:a:p:1,,USD,n/a,t",
+                "op,none,attempt,%s:p:a:p:1,,USD,100,t",
                 ",attempt,%s:p:a:p:1,,USD,100,t"
             })
     void anOperatorCanEndAPayoutWhoseRowTheGatewayKeepsDisowning(String row) {
@@ -146,6 +147,17 @@ class AbsenceTest extends DoubtWorld {
 
         assertThat(status(PAYOUT)).isEqualTo("failed");
         assertThat(made(OperationType.PAYOUT)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"100", "0.25"})
+    void aRowOfTheGatewaysOwnTypeAndIdHoldsNoPayoutUp(String amount) {
+        in("\"error_500_before\": 1", this::payOut);
+        serveFeedWith("try_1,attempt,%s:p:a:p:1,,USD," + amount + ",t");
+        time.passMs(59_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
     }
 
     @Test
