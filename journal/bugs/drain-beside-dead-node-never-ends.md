@@ -8,6 +8,8 @@
 
 **Fix.** The directory's leader, which alone knows who is alive, refuses to drain or remove a running node if too few running ones would be left, and names the dead. If a node dies later, the waiting command names it.
 
+At first 3 s of silence counted as dead, so a restart or a pause refused a drain. It now takes the 60 s after which replicas are rebuilt.
+
 **Cost.** None.
 
 **Test.** `UnfitHostTest.aDrainThatLeavesTooFewRunningNodesIsRefused`.

@@ -18,6 +18,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.plan.Health;
 import pay.tessaly.cluster.plan.Planner;
 import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.route.Answer;
@@ -61,7 +62,7 @@ final class Supervisor implements LeaderRole {
                 : null;
     }
 
-    /** The directory counts the members when it applies the command, but only its leader knows which are alive. */
+    /** The directory counts the members when it applies the command, but only its leader knows which are dead. One that is only silent may be restarting. */
     private @Nullable Answer refusalToEmpty(String name) {
         Placement now = directory.placement();
         Member node = now.member(name);
@@ -73,8 +74,9 @@ final class Supervisor implements LeaderRole {
                     .filter(member -> member.mayHost(kind) && !member.equals(node))
                     .map(Member::name)
                     .toList();
-            List<String> down =
-                    left.stream().filter(each -> !roster.of(each).isAlive()).toList();
+            List<String> down = left.stream()
+                    .filter(each -> roster.of(each) == Health.Presence.DEAD)
+                    .toList();
             int replicas = now.shards(kind).getFirst().replicas();
             if (node.mayHost(kind) && left.size() >= replicas && left.size() - down.size() < replicas) {
                 return Answer.ok(out -> out.text("fewer than " + Shard.inWords(replicas)
