@@ -2,10 +2,13 @@
 
 **Found by** a model-run test of the fixes to the cluster.
 
-**How it shows.** Three of five nodes were short of disk, with three replicas. 30% of new checkouts were still accepted, the disks filled, and about 315 of the last 400 stayed `authorized`. Nothing was lost.
+**How it showed.** Three of five nodes were short of disk, with three replicas. 30% of new checkouts were still accepted, the disks filled, and about 315 of the last 400 stayed `authorized`. Nothing was lost.
 
-**Cause.** `ShardAdmission.whyFull` asks only about the checkout shard's own replicas. Its entries go to every ledger shard, and nothing carries a ledger shard's shortage back.
+**Cause.** `ShardAdmission.whyFull` asked only about the checkout shard's own replicas. Its entries go to every ledger shard, and nothing carried a ledger shard's shortage back.
 
-**It is open,** and no fix has been tried. Every node knows by gossip which are short, so admission could ask the same of each ledger shard that an order posts to.
+**Fix.** A leader whose shard can't commit without a short disk tells every member, twice a second. A checkout shard refuses new checkouts and refunds while that is so of any ledger shard.
+The nodes' own gossip wasn't enough: it goes only to those that share a shard, and only a leader knows which replica is out.
 
-**Test.** `UnfitHostTest.noCheckoutIsAcceptedWhileTheLedgerNeedsAShortDisk` is expected to fail.
+**Cost.** One short ledger shard refuses all new checkouts. One more message between nodes, from the level of 0.4 on.
+
+**Test.** `UnfitHostTest.noCheckoutIsAcceptedWhileTheLedgerNeedsAShortDisk`.

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.gateway.EarlyCaptures;
@@ -18,6 +19,7 @@ import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.engine.split.Subjects;
 import pay.tessaly.money.checkout.Checkout;
@@ -93,9 +95,20 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
             return "the ledger is behind";
         }
+        if (forNewSaga && isLedgerShortOfDisk()) {
+            return "a ledger node's disk is nearly full";
+        }
         return forNewSaga && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
                 ? "too many checkouts are open"
                 : null;
+    }
+
+    private boolean isLedgerShortOfDisk() {
+        View view = context.reactor().view();
+        return view.shortDisks()
+                .areNeededByAny(
+                        view.newest().shards(ShardKinds.LEDGER),
+                        context.reactor().loop().nowMs());
     }
 
     @Override

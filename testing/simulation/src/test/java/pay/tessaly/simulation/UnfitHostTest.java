@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.world.Machine;
@@ -50,10 +49,26 @@ class UnfitHostTest {
     }
 
     @Test
-    void aDrainThatLeavesTooFewRunningNodesIsRefused() {
+    void aDrainBesideARestartIsAcceptedAndEnds() {
         world.found();
         world.machine("n3").kill();
         time.passMs(10_000);
+
+        assertThat(world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "").isSuccess())
+                .isTrue();
+        world.machine("n3").start();
+        assertThat(time.passUntil(
+                        () -> world.placement().orElseThrow().shards().stream()
+                                .noneMatch(shard -> shard.involves("n0")),
+                        60_000))
+                .isTrue();
+    }
+
+    @Test
+    void aDrainThatLeavesTooFewRunningNodesIsRefused() {
+        world.found();
+        world.machine("n3").kill();
+        time.passMs(65_000);
 
         Reply drain = world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
         assertThat(drain.status()).isEqualTo(409);
@@ -81,7 +96,6 @@ class UnfitHostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "checkouts-fill-short-ledger-disks", withExceptions = AssertionError.class)
     void noCheckoutIsAcceptedWhileTheLedgerNeedsAShortDisk() {
         World five = new World(time, Shape.small(time).withNodes(5, 0).withShards(10, 10));
         five.found();
@@ -89,6 +103,10 @@ class UnfitHostTest {
 
         assertThat(IntStream.range(0, 12).map(number -> submit(five, five.machine("n0"), "c" + number)))
                 .containsOnly(429);
+
+        List.of("n3", "n4").forEach(name -> five.machine(name).disk().setNearlyFull(false));
+        assertThat(IntStream.range(0, 6).map(number -> submit(five, five.machine("n0"), "d" + number)))
+                .containsOnly(202);
     }
 
     private int submit(World cluster, Machine at, String id) {
