@@ -6,8 +6,10 @@
 
 **Cause.** Only the summary and the later log files told recovery that something was missing.
 
-**Fix.** With neither, each replica whose checkpoint names a place in the log counts as having lost an unknown amount. A restored folder's checkpoints name none.
+**Fix.** Without a summary, each replica counts as having lost an unknown amount. A restored folder, which has none yet, is exempt. Below the level of 0.4 it takes a missing `log/` too.
 
-**Cost.** Two such folders of three halt their shards, like two empty ones, even if the third has everything.
+The first fix asked for both folders to be gone. A model-run test of it lost checkouts with the files blank, and with only the newest log file missing.
+
+**Cost.** Two such folders of three halt their shards, like two empty ones, even if their logs are whole or the third has everything.
 
 **Test.** `LostLogTest.twoFoldersWithoutTheirLogsDoNotPassForOldDisks`. We wrote it to fail before the fix, and it passed: the checkpoints in so short a run were from before the replicas had first caught up. It now runs until they have saved later ones.

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +79,9 @@ final class LogReplay implements LogReader.Listener {
         byShard.values().forEach(replica -> replica.unsure |= to > Math.max(replica.from, summary.end()));
     }
 
-    /** Neither the log nor its summary is there. Only a checkpoint from a backup is older than the log. */
-    void onNoLog() {
-        byShard.values().forEach(replica -> replica.unsure |= replica.from > 0);
+    /** Nothing says how far this replica's log went. Call it once the log has been read. */
+    void doubt(int shard) {
+        requireNonNull(byShard.get(shard)).unsure = true;
     }
 
     private void takeSummary(int shard, Replayed replica) {

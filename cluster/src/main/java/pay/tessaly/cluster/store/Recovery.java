@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 
 /** Reads replicas back from their checkpoints and the write-ahead log. Whatever it finds damaged, it deletes nothing. */
@@ -19,6 +20,7 @@ final class Recovery {
 
     private final Disk disk;
     private final DamageCounts counts;
+    private final boolean hasSummary;
     private final LogReplay replay;
     private final Map<Integer, CheckpointFile> checkpoints = new TreeMap<>();
     private final Map<Integer, LogState> emptied = new TreeMap<>();
@@ -27,6 +29,7 @@ final class Recovery {
     Recovery(Disk disk, String node, Collection<Integer> shards, @Nullable LogSummary summary, DamageCounts counts) {
         this.disk = disk;
         this.counts = counts;
+        hasSummary = summary != null;
         replay = new LogReplay(summary);
         for (int shard : shards) {
             CheckpointFile saved = CheckpointFile.read(disk, shard, node);
@@ -38,9 +41,6 @@ final class Recovery {
                 checkpoints.put(shard, saved);
                 replay.add(shard, saved.checkpoint());
             }
-        }
-        if (summary == null && Segments.list(disk).isEmpty()) {
-            replay.onNoLog();
         }
     }
 
@@ -73,8 +73,22 @@ final class Recovery {
         return replay.firstGap();
     }
 
+    /**
+     * Without a summary, a log whose last files are gone or blank looks whole. A folder of an older release may do without one, and a
+     * checkpoint from a backup is older than both.
+     */
+    private boolean mayHaveLostItsEnd(CheckpointFile saved, Owner folder) {
+        return (saved.owner() != null && folder.level().atLeast(FeatureLevel.V0_4))
+                || (saved.checkpoint().walPosition() > 0 && Segments.list(disk).isEmpty());
+    }
+
     /** After the log has been read. */
-    Map<Integer, Recovered> finish() {
+    Map<Integer, Recovered> finish(Owner folder) {
+        checkpoints.forEach((shard, saved) -> {
+            if (!hasSummary && mayHaveLostItsEnd(saved, folder)) {
+                replay.doubt(shard);
+            }
+        });
         replay.finish();
         Map<Integer, Recovered> all = new TreeMap<>();
         checkpoints.forEach((shard, saved) -> {

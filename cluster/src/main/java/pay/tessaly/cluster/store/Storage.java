@@ -59,7 +59,7 @@ public final class Storage {
         recovery.clusterIds().forEach(this::requireOwnCluster);
 
         long end = recovery.logReader(owner()).recover(summary);
-        recovered.putAll(recovery.finish());
+        recovered.putAll(recovery.finish(owner()));
         Segments segments = new Segments(host.disk(), segmentBytes);
         segments.markDamaged(
                 recovery.firstGap(),
@@ -130,7 +130,7 @@ public final class Storage {
             } else {
                 Recovery recovery = new Recovery(host.disk(), node, List.of(shard), summary, damage);
                 recovery.logReader(owner()).reread(summary);
-                recovered.putAll(recovery.finish());
+                recovered.putAll(recovery.finish(owner()));
             }
             loop.execute(then);
         });

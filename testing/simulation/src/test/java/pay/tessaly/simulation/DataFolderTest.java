@@ -159,7 +159,7 @@ class DataFolderTest {
     private static void save(World world, Path release) throws IOException {
         try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(release))) {
             for (Machine machine : world.machines()) {
-                List<String> names = new ArrayList<>(List.of("node", "log", "shards"));
+                List<String> names = new ArrayList<>(List.of("node", "log", "log-summary", "shards"));
                 while (!names.isEmpty()) {
                     String name = names.removeFirst();
                     machine.disk().list(name).forEach(child -> names.add(name + '/' + child));

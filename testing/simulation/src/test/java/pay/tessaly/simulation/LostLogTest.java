@@ -75,13 +75,14 @@ class LostLogTest {
         assertHalts();
     }
 
-    @Test
-    void twoFoldersWithoutTheirLogsDoNotPassForOldDisks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFoldersWithoutTheirLogsDoNotPassForOldDisks(boolean onlyTheNewestFile) {
         world.machines().forEach(Machine::start);
         sellUntilAllHaveCheckpoints();
         world.machines().forEach(Machine::cutPower);
-        removeLog(machine(0));
-        removeLog(machine(1));
+        removeLog(machine(0), onlyTheNewestFile);
+        removeLog(machine(1), onlyTheNewestFile);
 
         assertHalts();
         world.machines().forEach(Machine::cutPower);
@@ -90,7 +91,7 @@ class LostLogTest {
 
     @Test
     void oneFolderWithoutItsLogIsRepaired() {
-        removeLog(machine(0));
+        removeLog(machine(0), false);
 
         assertAllIsBack();
     }
@@ -122,8 +123,12 @@ class LostLogTest {
         return world.machines().get(node);
     }
 
-    private static void removeLog(Machine machine) {
-        List.of("log", "log-summary").forEach(machine.disk()::delete);
+    private static void removeLog(Machine machine, boolean onlyTheNewestFile) {
+        int newest = machine.disk().list("log").stream()
+                .mapToInt(Integer::parseInt)
+                .max()
+                .orElseThrow();
+        List.of(onlyTheNewestFile ? "log/" + newest : "log", "log-summary").forEach(machine.disk()::delete);
     }
 
     /** Zeroes a stretch so many quarters into the node's last log file. */
