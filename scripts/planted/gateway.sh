@@ -19,7 +19,7 @@ plant call-not-driven console gateway/CallDispatcher 'calls.add(inFlightCall' 'i
 
 # Storage, reads and the gateway's keys.
 plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(writtenUpTo)' true \
-  'return wal.isDurable(walPosition);' 'return true;'
+  'return wal.isDurable(walPosition);' 'return true;' 'return wal.isDurable(standingUpTo);' 'return true;'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
 plant replay-forgotten-key faults gateway/CallSafety ' && nowMs < replayUntilMs' ''

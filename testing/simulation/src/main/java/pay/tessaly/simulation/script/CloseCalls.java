@@ -8,6 +8,7 @@ import static pay.tessaly.simulation.script.PeerMessage.Kind.REPORT;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.VOTE;
 import static pay.tessaly.simulation.script.PeerMessage.Kind.VOTED;
 
+import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
@@ -24,6 +25,9 @@ public final class CloseCalls implements Scenario {
     /** Time enough for a replica to start, and for an election that nothing stands in the way of. */
     private static final long ELECTION_MS = 2500;
 
+    /** An idle leader starts a round within this time. */
+    private static final long ROUND_MS = 350;
+
     private final World world;
     private final Stage stage;
 
@@ -35,7 +39,11 @@ public final class CloseCalls implements Scenario {
     @Override
     public void inspect() {
         List<Runnable> scripts = List.of(
-                this::reportFromBeforeAWipe, this::voteFromALostDisk, this::restartInALease, this::lateHandOver);
+                this::reportFromBeforeAWipe,
+                this::voteFromALostDisk,
+                this::restartInALease,
+                this::lateHandOver,
+                this::lateAnswers);
         stage.settle();
         world.time().any(scripts).run();
         stage.letThrough(_ -> true);
@@ -132,6 +140,24 @@ public final class CloseCalls implements Scenario {
 
         release.run();
         world.time().count("late hand-overs", 1);
+    }
+
+    /** A leader stands still while it is replaced, and then gets the answers to its last round. They must renew no lease. */
+    private void lateAnswers() {
+        Machine leader = stage.leader();
+        List<PeerMessage> late = new ArrayList<>();
+        stage.letThrough(message -> message.kind() != APPENDED || !late.add(message));
+        stage.passMs(ROUND_MS);
+
+        stage.letThrough(message -> !message.involves(leader));
+        Runnable release = leader.holdTimers();
+        stage.await(
+                () -> world.machines().stream().anyMatch(other -> other != leader && Stage.leads(other)),
+                "a successor");
+        late.forEach(answer -> answer.arrival().run());
+        stage.passMs(ROUND_MS);
+        release.run();
+        world.time().count("late answers", 1);
     }
 
     private void save(String path) {
