@@ -33,7 +33,13 @@ final class PeerLink {
         PRESENT,
         /** See {@link LogSplicer}. Since V0_4, like its answer. */
         WANTS_STRANDED,
-        STRANDED;
+        STRANDED,
+        /** A report after the position that its sender's log once reached. Since V0_4, like those below. */
+        SHORT_REPORT,
+        /** A whole message for the receiver to pass on. */
+        FORWARD,
+        /** A probe that was passed on, and is answered the same way. */
+        PROBE_VIA;
 
         static final List<Kind> ALL = List.of(values());
     }
@@ -69,15 +75,40 @@ final class PeerLink {
     }
 
     void send(int to, Kind kind, Encodable body) {
+        transmit(to, envelope(to, kind, body));
+    }
+
+    /** To its receiver it is like any other message that was slow. */
+    void sendVia(int via, int to, Kind kind, Encodable body) {
+        send(via, Kind.FORWARD, out -> envelope(to, kind, body).write(out.number(to)));
+    }
+
+    void forward(Decoder message) {
+        transmit(readReplicaId(message), message::copyRest);
+    }
+
+    int readReplicaId(Decoder message) {
+        int read = message.count();
+        if (read >= replicas) {
+            throw MalformedException.unknown("slot", read);
+        }
+        return read;
+    }
+
+    private Encodable envelope(int to, Kind kind, Encodable body) {
+        return out -> {
+            out.number(replicaId).number(to);
+            for (int each = 0; each < replicas; each++) {
+                out.number(log.epoch(each));
+            }
+            body.write(out.choice(kind));
+        };
+    }
+
+    private void transmit(int to, Encodable message) {
         if (!isReplaced()) {
             reactor.messageBatcher()
-                    .send(reactor.view().placement().address(shardId, to), Message.Type.PEER, shardId, out -> {
-                        out.number(replicaId).number(to);
-                        for (int each = 0; each < replicas; each++) {
-                            out.number(log.epoch(each));
-                        }
-                        body.write(out.choice(kind));
-                    });
+                    .send(reactor.view().placement().address(shardId, to), Message.Type.PEER, shardId, message);
         }
     }
 
@@ -91,11 +122,8 @@ final class PeerLink {
 
     /** Reads a message up to its kind. Returns its sender's replica, or {@link Shard#NO_REPLICA_ID} if it must be dropped. */
     int open(Decoder message) {
-        int from = message.count();
+        int from = readReplicaId(message);
         int to = message.count();
-        if (from >= replicas) {
-            throw MalformedException.unknown("slot", from);
-        }
         int[] epochs = new int[replicas];
         for (int each = 0; each < replicas; each++) {
             epochs[each] = message.count();

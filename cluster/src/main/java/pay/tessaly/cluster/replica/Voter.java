@@ -47,6 +47,7 @@ final class Voter implements Consensus.Owner {
     private final RestartRule rule;
     private final LeadershipTransfer handOver;
     private final PeerLink peers;
+    private final Probes probes;
     private final RollCall roll;
     private final QuorumKeeper quorum;
     private final Abandonment abandonment;
@@ -79,6 +80,7 @@ final class Voter implements Consensus.Owner {
         rule.pauseFirst(
                 () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
         peers = new PeerLink(reactor, log, shard, replicaId, this::onMoved);
+        probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
@@ -163,12 +165,12 @@ final class Voter implements Consensus.Owner {
     void tick() {
         abandonment.obey(shard(), !hasLeader(), rule);
         if (!rule.hasReachedFloor()) {
-            peers.broadcast(Kind.PROBE, out -> out.number(rule.nonce()));
+            probes.ask(rule.nonce(), isV04());
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
         }
-        if (reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+        if (isV04()) {
             roll.tick(this::misses);
             if (maySplice()) {
                 splicer.tick();
@@ -253,6 +255,14 @@ final class Voter implements Consensus.Owner {
                 }
             }
             case PROBE -> onProbe(from, message.number());
+            case PROBE_VIA -> report(from, peers.readReplicaId(message), message.number());
+            case FORWARD -> {
+                // One that has caught up talks to no node of another history, so it joins none to this one.
+                if (rule.hasReachedFloor()) {
+                    peers.forward(message);
+                }
+            }
+            case SHORT_REPORT -> onReport(from, RestartRule.Report.readShort(message));
             case FLOOR -> {
                 rule.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
@@ -285,7 +295,7 @@ final class Voter implements Consensus.Owner {
 
     /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
     private void onProbe(int from, long nonce) {
-        rule.whenReportable(() -> peers.send(from, Kind.REPORT, rule.report(nonce, isLeader())));
+        report(from, Shard.NO_REPLICA_ID, nonce);
         if (batcher == null || shard().replicas() == Shard.MIN_REPLICAS) {
             return;
         }
@@ -298,7 +308,12 @@ final class Voter implements Consensus.Owner {
         }
     }
 
+    private void report(int asker, int via, long nonce) {
+        rule.whenReportable(() -> probes.answer(asker, via, rule.report(nonce, isLeader()), isV04()));
+    }
+
     private void onReport(int from, RestartRule.Report report) {
+        probes.postponeDetour(from);
         if (rule.showsFork(report)) {
             throw new CorruptException(
                     "shard " + shardId + " went on without this replica, and without its last entries");
@@ -400,6 +415,10 @@ final class Voter implements Consensus.Owner {
     @Override
     public boolean isUpgraded() {
         return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+    }
+
+    private boolean isV04() {
+        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     boolean holdsLease() {

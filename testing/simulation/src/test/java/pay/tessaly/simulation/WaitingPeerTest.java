@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.simulation.world.Machine;
@@ -12,7 +14,7 @@ import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
-/** A node that can take no part is out of the quorums in time for a peer's restart. */
+/** A node that is dead or behind a bad link stops no shard when a peer restarts or dies. */
 class WaitingPeerTest {
     private final Timeline time = new Timeline(1, null);
 
@@ -27,14 +29,36 @@ class WaitingPeerTest {
         World world = foundedAt(FeatureLevel.LATEST);
         Machine healthy = world.machine("n0");
         Machine ailing = world.machine("n2");
-        world.wires().add(new Wires.Trouble(Set.of(healthy), Set.of(ailing), 1, 0, false));
-        world.wires().add(new Wires.Trouble(Set.of(ailing), Set.of(healthy), 1, 0, false));
+        cut(world, healthy, ailing);
         restart(ailing);
         time.passMs(30_000);
 
         restart(healthy);
 
         assertServes(world);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n0,n1,n2", "n0,n2,n1", "n1,n0,n2", "n1,n2,n0", "n2,n0,n1", "n2,n1,n0"})
+    void aNodeThatRestartedBehindABadLinkCanStandInForAPeer(String healthy, String ailing, String dying) {
+        World world = foundedAt(FeatureLevel.LATEST);
+        Runnable mend = cut(world, world.machine(healthy), world.machine(ailing));
+        restart(world.machine(ailing));
+        time.passMs(30_000);
+
+        world.machine(dying).cutPower();
+        mend.run();
+
+        assertServes(world);
+    }
+
+    private static Runnable cut(World world, Machine one, Machine other) {
+        Runnable out = world.wires().add(new Wires.Trouble(Set.of(one), Set.of(other), 1, 0, false));
+        Runnable back = world.wires().add(new Wires.Trouble(Set.of(other), Set.of(one), 1, 0, false));
+        return () -> {
+            out.run();
+            back.run();
+        };
     }
 
     /** Release 0.3 gives its leaders 5 s to let it stop. */

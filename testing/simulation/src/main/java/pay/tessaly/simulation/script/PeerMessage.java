@@ -34,7 +34,12 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         EXCLUDED,
         FLOOR,
         ROLL_CALL,
-        PRESENT
+        PRESENT,
+        WANTS_STRANDED,
+        STRANDED,
+        SHORT_REPORT,
+        FORWARD,
+        PROBE_VIA
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {

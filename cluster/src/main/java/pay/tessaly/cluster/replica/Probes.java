@@ -1,0 +1,65 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.Arrays;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.PeerLink.Kind;
+import pay.tessaly.cluster.store.LogPosition;
+
+/**
+ * Carries the {@link RestartRule}'s questions and reports. From V0_4 on, a peer that doesn't answer is also asked through the
+ * others, so that one bad link keeps no replica from starting.
+ */
+final class Probes {
+    private static final long UNANSWERED_MS = 500;
+
+    private final Loop loop;
+    private final PeerLink peers;
+    private final int replicaId;
+    private final long[] detourAtMs;
+
+    Probes(Loop loop, PeerLink peers, int replicaId, int replicas) {
+        this.loop = loop;
+        this.peers = peers;
+        this.replicaId = replicaId;
+        detourAtMs = new long[replicas];
+        Arrays.fill(detourAtMs, loop.nowMs() + UNANSWERED_MS);
+    }
+
+    void ask(long nonce, boolean isV04) {
+        peers.broadcast(Kind.PROBE, out -> out.number(nonce));
+        for (int silent = 0; isV04 && silent < detourAtMs.length; silent++) {
+            if (silent != replicaId && loop.nowMs() >= detourAtMs[silent]) {
+                postponeDetour(silent);
+                askAround(silent, nonce);
+            }
+        }
+    }
+
+    private void askAround(int silent, long nonce) {
+        for (int each = 0; each < detourAtMs.length; each++) {
+            int via = each;
+            if (via != replicaId && via != silent) {
+                peers.sendVia(
+                        via, silent, Kind.PROBE_VIA, out -> out.number(via).number(nonce));
+            }
+        }
+    }
+
+    void postponeDetour(int peer) {
+        detourAtMs[peer] = loop.nowMs() + UNANSWERED_MS;
+    }
+
+    /** @param via the replica that passed the probe on, or {@link Shard#NO_REPLICA_ID} */
+    void answer(int asker, int via, RestartRule.Report report, boolean isV04) {
+        boolean isShort = isV04 && !report.onceReached().equals(LogPosition.EMPTY);
+        Kind kind = isShort ? Kind.SHORT_REPORT : Kind.REPORT;
+        Encodable body = isShort ? report::writeShort : report;
+        if (via == Shard.NO_REPLICA_ID) {
+            peers.send(asker, kind, body);
+        } else {
+            peers.sendVia(via, asker, kind, body);
+        }
+    }
+}
