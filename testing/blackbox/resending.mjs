@@ -56,7 +56,8 @@ async function goOn(traffic, intent, [put, ...ends]) {
   if (byLeg) {
     const { legs = [] } = (await traffic.insist("get", path)).answer;
     const waiting = legs.filter(({ status }) => status === "pending");
-    await Promise.all(waiting.map(({ seller }) => traffic.insist("leg-capture", path, {}, seller)));
+    const termsOf = (/** @type {string} */ seller) => ends.find((call) => call.seller === seller && call.terms)?.terms;
+    await Promise.all(waiting.map(({ seller }) => traffic.insist("leg-capture", path, termsOf(seller) ?? {}, seller)));
   }
   const action = body?.three_d_secure && (await traffic.insist("get", path)).answer.action;
   if (action && !intent.challenge) await answerChallenge(traffic, intent, action.url, "pass");

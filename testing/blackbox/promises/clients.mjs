@@ -64,21 +64,19 @@ export const CLIENT_PROMISES = [
   {
     name: "What a lost cluster showed as final comes back so, if the gateway has it",
     check(facts, expect) {
-      const { lost, calls, finals } = facts.evidence;
+      const { lost, calls, finals, oldUntil } = facts.evidence;
       for (const call of calls.filter((call) => lost && call.sent < lost.to && call.verb !== "balance" && isOk(call))) {
         const { path, answer: was } = call;
         const is = finals[path];
         const wasVoided = facts.leftByLostCluster(path, "void").length > 0;
+        // Release 0.2 showed no codes.
+        const hasSameCode = is?.decline_code === was.decline_code || (!was.decline_code && call.sent < oldUntil);
         const wasDeclined = was.reason === "authorization_declined" || was.reason === "declined";
         if (["completed", "succeeded", "returned"].includes(was.status ?? ""))
           expect(is?.status === was.status, was, is);
         else if (was.status === "paid") expect(is?.status === "paid" || is?.status === "returned", was, is);
         else if (was.status === "compensated" && (wasVoided || wasDeclined))
-          expect(
-            is?.status === was.status && is.reason === was.reason && is.decline_code === was.decline_code,
-            was,
-            is,
-          );
+          expect(is?.status === was.status && is.reason === was.reason && hasSameCode, was, is);
         else if (was.status === "compensated" || was.status === "failed")
           expect(!is || is.status === was.status, was, is);
         for (const leg of was.per_leg ? (was.legs ?? []).filter(({ status }) => status === "captured") : []) {

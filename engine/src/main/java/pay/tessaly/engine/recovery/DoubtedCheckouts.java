@@ -163,6 +163,11 @@ final class DoubtedCheckouts {
         readSome();
     }
 
+    /** Whether the refund would be refused for good, although the feed may yet show that it failed only late. */
+    boolean awaitsRowOf(RestorationCommand.BookRefund refund) {
+        return !isRecordWhole() && shard.restoration().lacksRoomFor(refund);
+    }
+
     /** The resume waited for the feed. */
     private boolean isRecordWhole() {
         long feedLagMs = reactor.loop().nowMs() - feed.judgedUpToMs();

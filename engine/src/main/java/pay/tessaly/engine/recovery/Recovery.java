@@ -133,8 +133,7 @@ public final class Recovery {
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent)
             when doubted != null && doubted.count() > MAX_DOUBTED && sagas.find(resent.subject()) == null ->
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");
-            case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) ->
-                refusalUnlessKnown(refund.subject());
+            case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) -> refusal(refund);
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
@@ -146,6 +145,13 @@ public final class Recovery {
             case CheckoutCommand.CancelLeg leg -> refusalUnlessKnown(leg.id());
             default -> null;
         };
+    }
+
+    private @Nullable Answer refusal(RestorationCommand.BookRefund refund) {
+        Answer inDoubt = refusalUnlessKnown(refund.subject());
+        return inDoubt == null && doubted != null && doubted.awaitsRowOf(refund)
+                ? Answer.unavailable("the cluster was restored, and can't yet tell whether this was made before")
+                : inDoubt;
     }
 
     /** The answer to a call that is judged by this checkout's state, or null if that can be trusted. */

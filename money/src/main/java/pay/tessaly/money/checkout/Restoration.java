@@ -2,9 +2,11 @@ package pay.tessaly.money.checkout;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
@@ -167,10 +169,7 @@ public final class Restoration implements Encodable {
         if (!shard.ownership().owns(asked.checkout()) || !(shard.find(asked.checkout()) instanceof Checkout checkout)) {
             return Verdict.NOT_FOUND;
         }
-        int leg = checkout.order().legCount() - 1;
-        while (leg >= 0 && !checkout.steps.capture(leg).operation().equals(shown.capture())) {
-            leg--;
-        }
+        int leg = legOf(shown, checkout);
         if (leg < 0 || !checkout.isSold(leg)) {
             return Verdict.WOULD_FAIL;
         }
@@ -180,8 +179,6 @@ public final class Restoration implements Encodable {
         }
         var named = new CheckoutCommand.AskRefund(
                 asked.checkout(), asked.id(), sold.seller(), asked.amount(), asked.note());
-        long unrefunded = sold.split().amount()
-                - shard.refundable().find(checkout.key(), sold.seller()).refundedByClient();
         String currency = checkout.order().currency();
         var trace = new Trace(asked.firstAttempt(), shown.operation(), shown.status(), asked.amount(), "", "");
         Saga known = shard.find(Saga.key(asked.checkout(), asked.id()));
@@ -193,18 +190,71 @@ public final class Restoration implements Encodable {
             settleAsMade(refund, trace, context);
             return refund;
         }
-        if (known != null || asked.amount() > unrefunded) {
+        long lacking = lackingRoom(checkout, leg, asked.amount());
+        boolean hasFailed = known == null && failedLate(trace, currency, context.nowMs());
+        if (known != null
+                || (lacking > 0 && !hasFailed)
+                || asked.amount() > sold.split().amount()) {
             return shard.refunding().ask(named, false, context);
         }
-        boolean wasMade = trace.wasMade() || failedLate(trace, currency, context.nowMs());
+        Split replacements = setAside(checkout, leg, lacking);
         shard.clawbacks().makeRoom(checkout, leg, asked.amount(), context);
         Reply started = shard.refunding().ask(named, false, context);
+        boolean wasMade = trace.wasMade() || hasFailed;
         if (wasMade && started instanceof Refund refund) {
             settleAsMade(refund, trace, context);
-        } else {
+        }
+        if (lacking > 0) {
+            changeRefunded(checkout, leg, refunded -> refunded.plus(replacements));
+            shard.refunding().restate(checkout.key(), context);
+        }
+        if (lacking > 0 || !wasMade || !(started instanceof Refund)) {
             shard.clawbacks().review(checkout.key(), sold.seller(), context);
         }
         return started;
+    }
+
+    /** Whether the refunds that are booked leave too little for this one, which isn't. Only its row can then show that it was made. */
+    public boolean lacksRoomFor(RestorationCommand.BookRefund shown) {
+        CheckoutCommand.AskRefund asked = shown.asked();
+        return shard.find(asked.checkout()) instanceof Checkout checkout
+                && shard.find(Saga.key(asked.checkout(), asked.id())) == null
+                && legOf(shown, checkout) >= 0
+                && lackingRoom(checkout, legOf(shown, checkout), asked.amount()) > 0;
+    }
+
+    private static int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {
+        int leg = checkout.order().legCount() - 1;
+        while (leg >= 0 && !checkout.steps.capture(leg).operation().equals(shown.capture())) {
+            leg--;
+        }
+        return leg;
+    }
+
+    private long lackingRoom(Checkout checkout, int leg, long amount) {
+        Order.Leg sold = checkout.sold(leg);
+        long refunded = shard.refundable().find(checkout.key(), sold.seller()).refundedByClient();
+        return Math.max(0, refunded + amount - sold.split().amount());
+    }
+
+    /** A refund that failed late came before those that have taken its room, and gives that back within the command. */
+    private Split setAside(Checkout checkout, int leg, long amount) {
+        if (amount == 0) {
+            return Split.whole(0);
+        }
+        Split share = shard.refundable()
+                .find(checkout.key(), checkout.sold(leg).seller())
+                .refunded
+                .share(amount);
+        changeRefunded(checkout, leg, refunded -> refunded.minus(share));
+        return share;
+    }
+
+    private void changeRefunded(Checkout checkout, int leg, UnaryOperator<Split> change) {
+        String seller = checkout.sold(leg).seller();
+        LegBalance balance = shard.refundable().find(checkout.key(), seller);
+        balance.refunded = change.apply(balance.refunded);
+        shard.refundable().save(checkout.key(), seller, balance);
     }
 
     /** A decline that is saved already came after the success, and is booked as its failure. */

@@ -2,6 +2,8 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -9,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
 
 /** Operations that failed late, in the history that a restore lost. */
 class LostFailuresTest {
@@ -58,6 +61,36 @@ class LostFailuresTest {
         shop.steps.resume("{}");
 
         assertNothingMoved();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void aRefundComesBackBehindTheOneThatReplacedIt(boolean hasFailureRows, boolean isChargedBack) {
+        String whole = "{\"seller\": \"a\", \"amount\": 1000}";
+        sell(hasFailureRows);
+        shop.backUp();
+        shop.call("PUT", REFUND + "?wait=5", whole);
+        shop.failLate(OperationType.REFUND);
+        shop.call("PUT", REFUND + "2?wait=5", whole.replace("1000", "600"));
+        if (isChargedBack) {
+            shop.chargeBack("c");
+        }
+        List<Long> balances = List.of(shop.payable("a"), shop.payable("b"));
+        shop.restoreAndPromote();
+        shop.call("PUT", REFUND + "2?wait=5", whole.replace("1000", "600"));
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().insist("PUT", REFUND + "?wait=5", whole, replies::add);
+        shop.steps.resume("{}");
+        shop.world.time().passMs(5000);
+
+        assertThat(replies).map(reply -> reply.text("status")).containsExactly("succeeded");
+        assertThat(List.of(shop.payable("a"), shop.payable("b"))).isEqualTo(balances);
+        assertThat(shop.call("PUT", REFUND + "3?wait=5", whole.replace("1000", "401"))
+                        .text("reason"))
+                .isEqualTo("exceeds_captured");
+        if (!isChargedBack) {
+            shop.assertBooksAgree();
+        }
     }
 
     @Test
