@@ -6,9 +6,9 @@
 
 **Cause.** A gateway's balance and the file's check knew only the failures that are late facts, and none that had become a break.
 
-**Fix.** A failure's row without one of the cluster's references counts in its feed's sum, and `FailureTotals` adds the breaks of those with one. `FileCheck` accepts a failure's row from a break too, and leaves that break's entries out.
+**Fix.** `FailureTotals` adds the breaks of failures' rows too. `FileCheck` accepts a failure's row from a break too, and leaves that break's entries out.
 It also keeps every failure's row of an id, so that a second can't hide the first.
 
 **Cost.** A new leader reads its shard's breaks once, and `reconcile` waits for it. A file's check reads the breaks whenever anything differs.
 
-**Test.** `FeedReaderTest.aFailureWithoutOneOfTheClustersReferencesCountsInTheFeedsSum`, `MatchingTest.aFailureThatIsABreakCountsInTheGatewaysBalance` and `FileCheckTest.aFailureThatIsABreakIsLeftOutToo`.
+**Test.** `BreakResolutionTest.aFailureWithoutOneOfTheClustersReferencesCountsOnceInItsGatewaysBalance`, `MatchingTest.aFailureThatIsABreakCountsInTheGatewaysBalance` and `FileCheckTest.aFailureThatIsABreakIsLeftOutToo`.

@@ -1,6 +1,6 @@
 # shared-fee-id-gives-false-difference
 
-**Found by** a model's reading of the fix of [two-gateways-file-has-false-differences](two-gateways-file-has-false-differences.md).
+**Found by** a model's reading of the fix of [two-gateways-file-has-false-differences](two-gateways-file-has-false-differences.md). A model-run test then showed [a sale's form of it](period-file-adds-other-gateways-operation.md).
 
 **How it showed.** One gateway's fee had the id of another's bank transfer, and a true file got a false difference. So did the file of a period, if a row's twin at another gateway lay outside it.
 The cluster itself books both rightly, as `MatchingTest` shows.

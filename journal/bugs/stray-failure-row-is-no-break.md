@@ -7,7 +7,7 @@
 **Cause.** `FailureRow` took a row for done if its step had another operation, or if any late fact had its id.
 
 **Fix.** A failure's row for an operation that the step doesn't have waits while that operation's own row does. Then it is reported, and the shard, which has applied the earlier row by then, makes it a break unless the failure is booked.
-One that is booked with another amount or currency is a break for the difference. If the failure's row comes well before its operation's, both are breaks, and their entries cancel out.
+One that is booked with another amount or currency is a break for the difference. The other orders came later: [the row before the callback](failure-row-before-callback-is-taken-twice.md), and [before its operation's row](failure-row-first-opens-two-false-breaks.md).
 
 A first try looked for the operation's row only among the stragglers, which it joins 5 s after the failure's, and so made false breaks.
 

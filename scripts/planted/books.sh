@@ -9,6 +9,6 @@ plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decode
 
 # The books.
 plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.ownerOf(key), seller, context);' ''
-plant won-before-lost reconcile reconcile/Matching '!awaitsChargeback(fact)' true
+plant won-before-lost reconcile checkout/Clawbacks ' + Math.min(0, balance.chargedBack)' ''
 plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount
 plant reversed-leg-goes-back faults checkout/Compensation 'reversal.markDoneBefore();' ''

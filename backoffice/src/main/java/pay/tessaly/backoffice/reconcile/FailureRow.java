@@ -15,6 +15,8 @@ enum FailureRow {
     /** The step's outcome, or the operation's own row, will show whether the row agrees with it. */
     WAITING,
     DONE,
+    /** It is a break unless its operation's row comes. */
+    ALONE,
     /** It can't be the failure of what the shard has on record. */
     BREAK;
 
@@ -40,7 +42,13 @@ enum FailureRow {
         if (step != null && step.operation().equals(failure.id())) {
             return step.hasSucceeded() ? BREAK : DONE;
         }
-        Settlements.Row operation = new Settlements.Row(row.seq(), failure.failedOperation(), row.reference());
-        return rows.has(operation) ? WAITING : BREAK;
+        return withoutStep(row, rows);
+    }
+
+    /** For an operation that no saga has. */
+    static FailureRow withoutStep(Settlements.Row row, WaitingRows rows) {
+        Settlements.Row operation =
+                new Settlements.Row(row.seq(), row.movement().failedOperation(), row.reference());
+        return rows.has(operation) ? WAITING : ALONE;
     }
 }

@@ -14,7 +14,7 @@ import pay.tessaly.money.reconcile.Sums;
 /**
  * What the failures that a shard has booked add to each gateway's balance. A feed needn't have their rows, so its sum leaves
  * them out. The leader adds them up from its list of late facts, and from the breaks that failures' rows have opened.
- * A row without one of the cluster's references is in its feed's sum, since no break tells its gateway.
+ * Where both have a failure, the row counts.
  */
 final class FailureTotals {
     private static final int FACTS_PER_TURN = 200;
@@ -35,7 +35,8 @@ final class FailureTotals {
         counted += facts.size();
         for (LateFact fact : facts) {
             Booked booked = fact.booked();
-            if (booked.movement().type().isFailure()) {
+            if (booked.movement().type().isFailure()
+                    && state.breaks().openedAheadOf(booked.movement(), booked.owner()) == 0) {
                 sumsOf(booked.owner())
                         .add(booked.movement().currency(), booked.movement().net());
             }
@@ -43,20 +44,20 @@ final class FailureTotals {
         int lastBreak = Math.min(state.breaks().count(), countedBreaks + FACTS_PER_TURN);
         while (countedBreaks < lastBreak) {
             Break found = state.breaks().findOpenedHere(++countedBreaks);
-            if (found != null
-                    && found.difference().isOfFailuresRow()
-                    && !found.difference().owner().isEmpty()) {
-                count(found.difference());
+            if (found != null && found.difference().isOfFailuresRow()) {
+                MatchKeys.gatewayOf(found.difference(), byGateway.size()).stream()
+                        .filter(gateway -> gateway < byGateway.size())
+                        .forEach(gateway -> count(found, byGateway.get(gateway)));
             }
         }
         return facts.size() == FACTS_PER_TURN || countedBreaks < state.breaks().count();
     }
 
-    private void count(Difference difference) {
-        Sums sums = sumsOf(difference.owner());
+    private void count(Break found, Sums sums) {
+        Difference difference = found.difference();
         sums.add(difference.either().currency(), difference.either().net());
         Movement booked = difference.inLedger();
-        if (booked != null && booked.type().isFailure()) {
+        if (booked != null && state.breaks().openedAheadOf(booked, difference.owner()) != found.number()) {
             sums.add(booked.currency(), -booked.net());
         }
     }

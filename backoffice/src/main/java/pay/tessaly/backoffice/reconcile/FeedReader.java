@@ -239,8 +239,8 @@ final class FeedReader {
                         + movement.type().rowSince().release());
             }
             OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
-            // FailureTotals has the failures of the cluster's own operations.
-            if (!movement.type().isUnknown() && !(movement.type().isFailure() && ref != null)) {
+            // FailureTotals and ResolvedRows have the others.
+            if (!movement.type().isUnknown() && !movement.type().isFailure()) {
                 net.add(movement.currency(), movement.net());
             }
             String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref);

@@ -7,6 +7,7 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.OperationRef;
@@ -30,19 +31,27 @@ record MatchKeys(References references, int gateways, Books books) {
         return gateways > 1 && books.level().atLeast(FeatureLevel.V0_4);
     }
 
-    /** The row as it waits, with all that shows its gateway. An unknown one has that as its parent, which its break keeps. */
-    static Settlements.Row placed(Settlements.Row row, int gateway) {
+    /** The row as it waits, with all that shows its gateway. One whose reference needn't tell has that as its parent, which its break keeps. */
+    Settlements.Row placed(Settlements.Row row, int gateway) {
         Movement read = row.movement();
         String name = GATEWAY + (gateway + 1);
-        if (read.type().isUnknown()) {
+        if (read.type().isUnknown() || (read.type().isFailure() && references.parse(row.reference()) == null)) {
             var named = new Movement(read.id(), read.type(), read.currency(), read.amount(), name, read.detail());
             return new Settlements.Row(row.seq(), named, row.reference());
         }
         return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, name) : row;
     }
 
+    /** That of a break's row. With several, it is unknown for one that release 0.3 read, and that has no owner. */
+    static OptionalInt gatewayOf(Difference row, int gateways) {
+        OptionalInt named = gatewayNamed(row.either().parent());
+        return named.isPresent() || (gateways > 1 && row.owner().isEmpty())
+                ? named
+                : OptionalInt.of(Gateway.placeOf(row.owner(), gateways));
+    }
+
     /** The gateway whose name {@link #placed} has put there. */
-    static OptionalInt gatewayNamed(String text) {
+    private static OptionalInt gatewayNamed(String text) {
         return text.matches(GATEWAY + "[1-9][0-9]{0,3}")
                 ? OptionalInt.of(Integer.parseInt(text.substring(GATEWAY.length())) - 1)
                 : OptionalInt.empty();

@@ -173,7 +173,7 @@ final class Matching {
             startRound(nowMs);
         }
         for (int left = STRAGGLERS_PER_TURN; left > 0 && canJudge(); left--, leftInRound--) {
-            rows.judgeNext(this::judge);
+            rows.judgeNext(straggler -> judge(straggler, nowMs));
         }
         if (leftInRound == 0) {
             rowsJudgedMs = roundCoversMs;
@@ -267,7 +267,7 @@ final class Matching {
     }
 
     /** Returns whether the row is a break. Otherwise it is in flight, and waits on. */
-    private boolean judge(WaitingRows.Straggler straggler) {
+    private boolean judge(WaitingRows.Straggler straggler, long nowMs) {
         if (straggler.recordAt >= scanned) {
             return false;
         }
@@ -281,8 +281,8 @@ final class Matching {
             // Around a split both shards are sent the row, and the other one judges it.
             return true;
         }
-        if (movement.type().isFailure() && ref != null) {
-            return judgeFailure(row, ref);
+        if (movement.type().isFailure()) {
+            return judgeFailure(straggler, ref, nowMs);
         }
         Step step = movement.type().isUnknown() && ref != null ? books.stepOf(ref) : null;
         if (step != null && step.isOpen()) {
@@ -332,10 +332,13 @@ final class Matching {
         return LateFact.find(archive, about.id(), ref == null ? "" : ref.owner(), books.level());
     }
 
-    private boolean judgeFailure(Settlements.Row row, OperationRef ref) {
-        return switch (FailureRow.judge(row, ref, books, archive, rows)) {
+    private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref, long nowMs) {
+        Settlements.Row row = straggler.row;
+        return switch (ref == null
+                ? FailureRow.withoutStep(row, rows)
+                : FailureRow.judge(row, ref, books, archive, rows)) {
             case NEWS -> {
-                book(new ReconcileCommand.TakeBack(row.movement(), ref));
+                book(new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));
                 yield false;
             }
             case WAITING -> false;
@@ -343,13 +346,24 @@ final class Matching {
                 changed = true;
                 yield true;
             }
+            case ALONE -> {
+                boolean isDue = nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
+                if (!isDue) {
+                    leaveRoundOpen();
+                }
+                yield isDue && report(row, ref, List.of());
+            }
             case BREAK -> report(row, ref, List.of());
         };
     }
 
     private void book(ReconcileCommand fact) {
         lateFacts.accept(fact);
-        // It isn't booked yet, so this round can't say that all is done.
+        leaveRoundOpen();
+    }
+
+    /** A row has no verdict yet, so this round can't say that all is done. */
+    private void leaveRoundOpen() {
         roundCoversMs = rowsJudgedMs;
     }
 

@@ -3,8 +3,6 @@ package pay.tessaly.backoffice.reconcile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Reconciliation;
@@ -48,18 +46,10 @@ final class ResolvedRows {
 
     private void count(Break found) {
         Difference row = found.difference();
-        gatewayOf(row)
+        MatchKeys.gatewayOf(row, gateways)
                 .ifPresent(gateway -> row.amounts()
                         .forEach((currency, net) ->
                                 resolved.add(new Resolved(found.subject(), gateway, currency, net))));
-    }
-
-    /** A break of release 0.3 doesn't name it. */
-    private OptionalInt gatewayOf(Difference row) {
-        OptionalInt named = MatchKeys.gatewayNamed(row.either().parent());
-        return named.isPresent() || (gateways > 1 && row.owner().isEmpty())
-                ? named
-                : OptionalInt.of(Gateway.placeOf(row.owner(), gateways));
     }
 
     /** After a split both shards have a break, and its owner counts it. */

@@ -64,7 +64,7 @@ final class WaitingRows {
     }
 
     private long keyOf(long fingerprint, Decoder row, int gateway, boolean isApart) {
-        return isApart ? keys.of(MatchKeys.placed(Settlements.Row.read(row.fork()), gateway)) : fingerprint;
+        return isApart ? keys.of(keys.placed(Settlements.Row.read(row.fork()), gateway)) : fingerprint;
     }
 
     static void pack(Settlements.Row row, Encoder out, Encoder scratch) {
@@ -133,7 +133,7 @@ final class WaitingRows {
             if (matches.test(key)) {
                 matched.accept(row);
             } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || lateFact) {
-                straggle(MatchKeys.placed(Settlements.Row.read(row), cursor.gateway), key, place, nowMs);
+                straggle(keys.placed(Settlements.Row.read(row), cursor.gateway), key, place, nowMs);
             }
         }
         if (rows.length > 0) {

@@ -26,7 +26,6 @@ import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Movement;
-import pay.tessaly.money.reconcile.Position;
 
 class FeedReaderTest {
     private static final int SHARDS = 40;
@@ -125,17 +124,6 @@ class FeedReaderTest {
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
-    }
-
-    @Test
-    void aFailureWithoutOneOfTheClustersReferencesCountsInTheFeedsSum() {
-        var failure = new Settlements.Row(1, new Movement("op", Movement.Type.REFUND_FAILURE, "USD", 6, ""), "by hand");
-        FeedReader reader = readerOf(
-                failure, (afterSeq, _, then, _) -> then.accept(List.of(failure).listIterator(afterSeq == 0 ? 0 : 1)));
-        reader.slice(0, 0);
-
-        assertThat(reader.tally(Position.atStartOf(""), _ -> {}).net().of("USD"))
-                .isEqualTo(6);
     }
 
     @Test

@@ -185,6 +185,87 @@ class MatchingTest {
         assertThat(balance(Account.CLEARING)).isEqualTo(5 - cameBack - Split.MAX_AMOUNT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, true, WRONG_AMOUNT OPEN, 2", "5, false, UNKNOWN_ROW OPEN, 5"})
+    void andIsNotTakenAgainWithItsCallback(long amount, boolean hasReference, String expected, long cameBack) {
+        upgrade();
+        start("p");
+        finish("p");
+        list(0, "p");
+        feeds.getFirst()
+                .add(new Settlements.Row(
+                        2, failure("op_p", amount), hasReference ? REFERENCES.reference(ref("p")) : ""));
+        pass(30);
+        FailureTotals early = new FailureTotals(state, 1);
+        early.work();
+        state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
+        pass(30);
+
+        assertThat(breaks()).containsExactly(expected);
+        assertThat(state.inLedger().of("USD"))
+                .isEqualTo(state.atGateway().of("USD"))
+                .isEqualTo(cameBack - 5);
+        assertThat(balance(Account.CLEARING)).isEqualTo(5 - cameBack - Split.MAX_AMOUNT);
+        assertFailuresAddUpTo(cameBack, early);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, ''", "60, MISSING_IN_LEDGER MATCHED"})
+    void aFailuresRowMayComeBeforeItsOperations(int seconds, String expected) {
+        upgrade();
+        feeds.getFirst().add(new Settlements.Row(1, failure("op_p", 5), REFERENCES.reference(ref("p"))));
+        pass(seconds);
+        FailureTotals early = new FailureTotals(state, 1);
+        early.work();
+        list(0, "p");
+        pass(30);
+
+        assertThat(String.join(", ", breaks())).isEqualTo(expected);
+        assertThat(state.lateFacts(0, 9)).hasSize(1);
+        assertThat(state.inLedger().of("USD"))
+                .isEqualTo(state.atGateway().of("USD"))
+                .isZero();
+        assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
+        assertFailuresAddUpTo(5, early);
+    }
+
+    @Test
+    void anOutsideOperationAndItsFailureAreBreaksThatCancelOut() {
+        upgrade();
+        feeds.getLast().add(new Settlements.Row(1, failure("op", 5), ""));
+        feeds.getLast().add(new Settlements.Row(2, failure("op", 5).failedOperation(), ""));
+        pass(30);
+
+        assertThat(breaks()).containsExactly("MISSING_IN_LEDGER OPEN", "MISSING_IN_LEDGER OPEN");
+        assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
+        FailureTotals totals = new FailureTotals(state, 2);
+        totals.work();
+        assertThat(totals.of(1).of("USD")).isEqualTo(5);
+    }
+
+    @Test
+    void aPayoutThatFailsAfterAReturnCountsOnceInTheGatewaysBalance() {
+        upgrade();
+        start("p");
+        finish("p");
+        state.apply(
+                new ReconcileCommand.TakeBack(
+                        new Movement("back", Movement.Type.PAYOUT_RETURN, "USD", 2, "op_p"), ref("p")),
+                nowMs);
+        state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
+
+        assertThat(breaks()).containsExactly("DUPLICATE OPEN");
+        assertFailuresAddUpTo(5, new FailureTotals(state, 1));
+    }
+
+    /** Both for a leader that has counted some already, and for a new one. */
+    private void assertFailuresAddUpTo(long net, FailureTotals earlier) {
+        for (FailureTotals totals : List.of(earlier, new FailureTotals(state, 1))) {
+            totals.work();
+            assertThat(totals.of(0).of("USD")).isEqualTo(net);
+        }
+    }
+
     @Test
     void anOperationThatNoSagaHasCancelsOutWithItsFailure() {
         upgrade();

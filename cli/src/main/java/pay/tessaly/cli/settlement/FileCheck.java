@@ -226,12 +226,13 @@ public final class FileCheck {
         String operation = found.path("gateway_operation").asString();
         String type = found.path("type").asString();
         Sides sides = byOperation.get(keyOf(operation, ClearingPosting.ownerIn(found)));
-        if (SettlementFile.isFailure(type) && !found.path("cause").asString().endsWith("_refunded")) {
-            takeFailuresRow(operation, type, found.path("gateway"));
+        String failure = failureIn(found, sides);
+        if (!failure.isEmpty()) {
+            takeFailuresRow(operation, failure, found.path("gateway"));
             if (sides != null) {
                 found.path("surplus")
                         .forEach(posted -> sides.leaveOutFailure(
-                                type,
+                                failure,
                                 posted.path("currency").asString(),
                                 posted.path("amount").asLong()));
             }
@@ -251,6 +252,22 @@ public final class FileCheck {
                 && (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type"))) {
             sides.ledgerType = type;
         }
+    }
+
+    /**
+     * The type of the failure whose row the break is, or empty. An excess is part of its late fact, and has no reference. A
+     * failure's row that lacks its operation's reference is an unknown one.
+     */
+    private String failureIn(JsonNode found, @Nullable Sides sides) {
+        String type = found.path("type").asString();
+        if (found.has("direction") && sides != null && SettlementFile.isKnown(sides.fileType)) {
+            return failures.getOrDefault(sides.operation, List.of()).stream()
+                    .map(SettlementFile.Row::type)
+                    .findFirst()
+                    .orElse("");
+        }
+        boolean isExcess = found.has("seller") && !found.has("reference");
+        return SettlementFile.isFailure(type) && !isExcess ? type : "";
     }
 
     private static void add(Map<String, Long> side, String currency, long amount) {

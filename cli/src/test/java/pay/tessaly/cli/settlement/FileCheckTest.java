@@ -119,6 +119,38 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @Test
+    void aPayoutsExcessIsPartOfItsFailure() {
+        row("payout", -5);
+        entry("payout_paid", -5);
+        entry("payout_returned", 3);
+        entry("break_surplus", 2);
+
+        check.addLateFact(
+                json("{'gateway_operation': 'op', 'type': 'payout_failure', 'currency': 'USD', 'amount': 5}"));
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'payout_failure', 'cause': 'duplicate', 'seller': 's',
+                 'gateway': {'currency': 'USD', 'amount': 2}, 'surplus': [{'currency': 'USD', 'amount': 2}]}
+                """));
+
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
+    void aFailuresRowMayBeAnUnknownOneThatIsResolved() {
+        row("capture", 5);
+        row("capture_failure", -5);
+        entry("sale", 5);
+        entry("break_shortfall", -5);
+
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'unknown', 'cause': 'unknown_row', 'direction': 'out',
+                 'gateway': {'currency': 'USD', 'amount': 5}, 'surplus': [{'currency': 'USD', 'amount': -5}]}
+                """));
+
+        assertThat(causes()).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"0, ''", "1, wrong_amount wrong_amount"})
     void twoGatewaysOperationsWithOneIdAreComparedApart(long error, String causes) {

@@ -44,7 +44,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
      * @param cleared gets what the entries add to the clearing account
      */
     void raise(Difference found, Sums cleared, long nowMs) {
-        String operationKey = operationKey(found.either().id(), found.owner());
+        String operationKey = operationKey(found.either(), found.owner());
         Break earlier = firstOf(operationKey);
         Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
         Difference single = requireNonNull(named(found));
@@ -68,10 +68,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         return indexed == null ? null : findOwn(indexed.value().count());
     }
 
-    /** Another gateway's operation may have taken the id. */
-    private String operationKey(String operation, String owner) {
-        String own = "!operation@" + owner + ':' + operation;
-        String plain = "!operation:" + operation;
+    /** Another gateway's operation may have taken the id. A failure has its operation's id, and a key of its own. */
+    private String operationKey(Movement operation, String owner) {
+        String kind = operation.type().isFailure() ? "!failure" : "!operation";
+        String own = kind + '@' + owner + ':' + operation.id();
+        String plain = kind + ':' + operation.id();
         if (owner.isEmpty() || !books.level().atLeast(FeatureLevel.V0_4)) {
             return plain;
         }
@@ -84,9 +85,16 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     /** The difference of an operation whose row is a break, resolved or not, because the shard has no record of it. */
     @Nullable
-    Difference lackingRecord(String operation, String owner) {
+    Difference lackingRecord(Movement operation, String owner) {
         Break found = firstOf(operationKey(operation, owner));
         return found == null || found.difference().inLedger() != null ? null : found.difference();
+    }
+
+    /** The number of the break that the failure's row opened, and that its booking has then completed, or 0. */
+    public int openedAheadOf(Movement failure, String owner) {
+        Archive.Item indexed = archive.find(operationKey(failure, owner));
+        Break found = indexed == null ? null : find(indexed.value().count());
+        return found == null || found.difference().inLedger() == null ? 0 : found.number();
     }
 
     private @Nullable Difference named(@Nullable Difference found) {

@@ -48,9 +48,9 @@ public record Difference(
         return atGateway != null && (cause == Cause.MISSING_IN_LEDGER || cause == Cause.DUPLICATE);
     }
 
-    /** A leg's excess may be named after a failure too, but has no row. */
+    /** A leg's or a payout's excess may be named after a failure too, but has no row, and so no reference. */
     public boolean isOfFailuresRow() {
-        return atGateway != null && atGateway.type().isFailure() && !isOfLeg();
+        return atGateway != null && atGateway.type().isFailure() && (!reference.isEmpty() || owner().isEmpty());
     }
 
     /** Whether it is a leg's excess. */

@@ -2,6 +2,7 @@ package pay.tessaly.money.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
@@ -35,12 +36,31 @@ record Failures(Reconciliation state) implements Declines.Booker {
     public void closeBreak(Decline decline, long nowMs) {
         Difference lacking = awaitsRow(decline)
                 ? state.breaks()
-                        .lackingRecord(decline.operation(), decline.ref().owner())
+                        .lackingRecord(
+                                Movement.failureOf(decline).failedOperation(),
+                                decline.ref().owner())
                 : null;
         if (lacking != null && isRowOf(decline, lacking.either())) {
             state.raise(lacking.recordOnly(), nowMs);
             takeRow(decline, lacking.seller(), nowMs);
         }
+    }
+
+    /**
+     * A failure's row without one of the cluster's references is of an outside operation only if that one's row is a break here.
+     * Otherwise another shard may book it from its callback, so it becomes an unknown row, which moves nothing by itself.
+     */
+    Difference unknownIfStray(Difference found) {
+        Movement row = found.either();
+        if (!row.type().isFailure()
+                || !found.owner().isEmpty()
+                || state.breaks().lackingRecord(row.failedOperation(), "") != null) {
+            return found;
+        }
+        String detail = "a " + row.type().name().toLowerCase(Locale.ROOT)
+                + " without its operation's reference; if that is a late fact already, the direction is none";
+        var unknown = new Movement(row.id(), Movement.Type.UNKNOWN, row.currency(), row.amount(), row.parent(), detail);
+        return new Difference(Difference.Cause.UNKNOWN_ROW, unknown, null, found.reference(), "", "");
     }
 
     /** Returns whether a side that found no match belongs to a failure, and so is no break. */
@@ -58,9 +78,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
             book(decline, nowMs);
             return rowOf(decline) == Row.TAKEN;
         }
-        Difference earlier = state.breaks().lackingRecord(decline.operation(), found.owner());
-        // If the failure's row came first and is a break, so is this one, and their entries cancel out.
-        if (!awaitsRow(decline) || (earlier != null && earlier.either().type().isFailure())) {
+        if (!awaitsRow(decline)) {
             return false;
         }
         state.countOnBothSides(found.either());

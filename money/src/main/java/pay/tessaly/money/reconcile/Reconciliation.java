@@ -109,7 +109,8 @@ public final class Reconciliation implements Encodable {
         matched += advance.matched();
         atGateway.add(advance.matchedSums());
         inLedger.add(advance.matchedSums());
-        for (Difference found : advance.found()) {
+        for (Difference reported : advance.found()) {
+            Difference found = failures.unknownIfStray(reported);
             if (found.cause() == Difference.Cause.UNKNOWN_ROW) {
                 breaks.add(found, inLedger, nowMs);
             } else if (!keepsDeclines() || !failures.explain(found, nowMs)) {
@@ -200,8 +201,20 @@ public final class Reconciliation implements Encodable {
         boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
         record(new Booked(fact, checkoutOf(parent), seller), 0, isTransfer ? parent.part() : "", isSilent, nowMs);
         if (fact.type().isFailure()) {
-            // No row will bring it into the totals.
-            countOnBothSides(fact);
+            countFailure(fact, parent.owner(), nowMs);
+        }
+    }
+
+    /** No row will bring it into the totals, unless one has done so as a break. */
+    private void countFailure(Movement failure, String owner, long nowMs) {
+        Difference row = keepsDeclines() ? breaks.lackingRecord(failure, owner) : null;
+        if (row == null) {
+            countOnBothSides(failure);
+        } else {
+            raise(
+                    new Difference(
+                            Difference.Cause.MISSING_AT_GATEWAY, null, failure, "", row.checkout(), row.seller()),
+                    nowMs);
         }
     }
 

@@ -89,6 +89,18 @@ class BreakResolutionTest {
     }
 
     @Test
+    void aFailureWithoutOneOfTheClustersReferencesCountsOnceInItsGatewaysBalance() {
+        serveOnly("1,op,refund,by hand,,USD,6\n2,op,refund_failure,by hand,,USD,6\n3,other,refund,,,USD,1\n");
+
+        assertThat(world.client()
+                        .get("/v1/reconciliation")
+                        .at("/feeds/0/balances/0/amount")
+                        .asLong())
+                .isEqualTo(-1);
+        assertThat(clearing("USD")).isOne();
+    }
+
+    @Test
     void aBreakThatHasChangedSinceItWasSeenStaysOpen() {
         call(
                 "PUT",
