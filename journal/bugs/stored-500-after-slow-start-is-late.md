@@ -6,8 +6,8 @@
 
 **Cause.** The new leader's own copy gets the 500, and the 34 s of proof count from then.
 
-**Why it stays.** A 500 doesn't say whether the key is old, so that copy may have been its first use, and may have made an operation. If that is pending it has no row in the feed, and only the search can show it. Money is to move once if the search lags 30 s.
-So no new key is safe until 30 s after the first copy, which leaves at about 31 s: 61 s at best.
+**Why it stays.** Say that the new leader first hears the 500 at time S after the restart. A 500 doesn't say how old it is. So the node sees the same in another run: the first request was lost, its own copy at S was the key's first use and made an operation that is pending, and the search lags 30 s.
+That operation has no row, and no read shows it before S + 30 s. Money is to move once in that run, so no new key is safe sooner in either. Here S is about 31 s, which gives 61 s at best.
 
 | Considered | Verdict |
 | --- | --- |
@@ -15,6 +15,8 @@ So no new key is safe until 30 s after the first copy, which leaves at about 31 
 | Trust a canary that was made after the 500 | It gives up the margin for a search that lags unevenly, and an idle gateway has none |
 | Don't outwait the copy that got the 500 | Saves 4 s of 6, and gives up the margin for a held-up copy whose key is dropped |
 | Send nothing, and take a new key 34 s after the crash | A request that is held up for over 30 s would pay twice |
+| Count from a saved time, such as when the call opened | That bounds only the copies from before the crash. The new leader's own may be the one that ran |
+| Have the 500 name its key and its age | It would tell the two runs apart, and end this for adapters that did so. None does, and it changes the protocol, so it wasn't built |
 | Ask whether the key is used, by sending a bad body | An unused key rejects that too |
 
 **Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail.

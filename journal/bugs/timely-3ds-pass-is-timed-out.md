@@ -8,7 +8,8 @@
 
 **Fix.** The last read is repeated until it is answered. Only answers that show no such operation count towards giving up. From level `V0_4`, a challenge is also read 5 s and 1 s before its deadline.
 
-**What has no fix.** An undated pass between the last timely read and the deadline gives the same answers as one just after the deadline. Counting both would charge a shopper who was late, so neither counts. The same holds for a failure's reason, since failures have no time.
+**What has no fix.** Let R be the moment at which the gateway serves the last read before the deadline. A pass between R and the deadline, and one just after the deadline, give the same answer to every read: not passed up to R, and passed at the next. With no date and no callback, a node must treat them alike.
+Counting both would charge a shopper who was late, so neither counts. More reads shorten the gap, but can't close it, since a node can't choose when a read is served. The same holds for a failure's reason, since failures have no time.
 
 **Cost.** Two more reads and commits for a shopper who walks away. A checkout stays `requires_action` for as long as its reads get no answer; its shop can cancel it.
 

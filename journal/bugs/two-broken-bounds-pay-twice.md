@@ -9,9 +9,16 @@
 **Fix.** **Partly fixed.** Both go through [the second witness](new-leader-trusts-lagging-search.md). A refund or payout is replayed only within 10 s of a moment at which the feed lacked it, and only once the search shows the leader's canaries.
 So whatever has succeeded is found, however far the search lags and wherever the clocks are, as long as keys last 20 s.
 
-**What has no fix.** Take an operation that is still pending, or whose row is late, while the search misses it and shows every operation that the node knows. If its key is dropped too, each read that the protocol has gives the same answer as for a request that never arrived.
-A node that never sends again in that state never ends a payment whose request was lost, and one that does may make a second operation. The same holds for a new key after a stored 500, if the search lags by more than 30 s.
-The second operation shows as a break. A gateway that can do this should be declared with `promises_bounds` false, which rules the new key out.
+**What has no fix.** Take two gateways that are otherwise healthy. At A, a refund's request is lost. At B it makes an operation that stays pending, the answer is lost, the key is dropped, and the search lags for that reference.
+A pending operation has no row, the node never heard its id, and only a capture is listed under its parent. So B answers every read as A does, for as long as its search lags, and a node does the same at both.
+At A the payment must end, so at some time T the node sends it again, or fails it. At a B that lags past T, the first makes a second operation, and the second reports a failure for money that moves. The same holds for a new key after a stored 500.
+
+| Considered | Verdict |
+| --- | --- |
+| Wait longer before a replay | It moves T. For both margins to hold at once, a replay would wait until 30 s after the last copy. One that then meets a stored 500 needs 34 s more, so a gateway that keeps its word would miss the minute |
+| Make a harmless operation, and wait until the search shows it | It catches a search that lags evenly, at a gateway that is idle. It doesn't catch B, and it puts operations on the account that nobody asked for. Not built |
+
+The second operation shows as a break. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
 
 **Cost.** That of the second witness.
 

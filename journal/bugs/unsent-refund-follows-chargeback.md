@@ -9,7 +9,8 @@
 **Fix.** While a chargeback or a failed capture has taken more than the seller kept, the leg's open refunds are marked as outdated. The mark is in the shard's state, so a new leader sees it. An outdated call is sent no more.
 Once it is certain that no copy made anything, the refund fails as `declined`, with the `decline_code` `charged_back` or `capture_failed`. If the dispute is won first, it goes on under a new key.
 
-A refund that is on its way, or that the gateway has taken, can't be stopped, since the protocol has no call for that. It becomes an `over_refunded` break.
+**What has no fix.** A refund that is on its way. Let the chargeback happen just after the refund's request has left. Until then the node has seen what it sees when there is no chargeback, so it must send the request. Afterwards no call takes a refund back: a void ends only a hold.
+Sending the same key with another body makes the gateway reject whichever of the two comes second, but the refund may always come first. A read just before sending only moves the moment. So only the gateway can refuse it, by counting a chargeback against what is left of the capture. If it doesn't, the refund becomes an `over_refunded` break.
 
 **Cost.** A refund is withdrawn whole, even if a part of it would still fit. The shop can ask for that part under a new id.
 
