@@ -25,7 +25,7 @@ plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read
 plant replay-forgotten-key faults gateway/CallSafety ' && nowMs < replayUntilMs' ''
 plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections gateway/CallSafety 'lastSentMs + profile.inFlightMs() + lagMs()' lastSentMs
-plant adopt-any-amount early-resend gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
+plant adopt-any-amount rejections gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 
@@ -43,7 +43,7 @@ plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - pa
 plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'spoiled && longProofs.isWholeReversal(ref())' spoiled
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
-plant forget-never-sent early-resend gateway/CallSafety '&= note.copies() == Copies.MAY_HAVE_RUN' '&= true'
+plant forget-never-sent rejections gateway/CallSafety '&= note.copies() == Copies.MAY_HAVE_RUN' '&= true'
 plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !failedByOperator' false
 plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''

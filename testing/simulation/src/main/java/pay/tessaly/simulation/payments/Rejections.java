@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.Predicate;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.fault.Restarts;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
@@ -74,6 +76,31 @@ public final class Rejections implements Scenario {
                 .filter(each -> each.type() == OperationType.PAYOUT && each.status() == OperationStatus.SUCCEEDED)
                 .count();
         Violation.unless(paid == 3, "the gateway made %s payouts", paid);
+        outwaitAnAuthorizationThatIsHeldUp();
+        failAPayoutWhoseReferenceIsTaken();
+    }
+
+    private void outwaitAnAuthorizationThatIsHeldUp() {
+        world.gateway().setWeather(Weather.parse("{\"late\": 1, \"late_ms\": [29000, 29000], \"lose_callback\": 1}"));
+        checkOut("held-up");
+        world.time().passMs(1000);
+        world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1}"));
+        reject(status, request -> request.target().equals("/v1/authorizations"));
+        expectAfter(SETTLE_MS, "/v1/checkouts/held-up", "status", "completed");
+    }
+
+    /** No copy of it has run, as its next leader is told. So an operation of another amount under its reference isn't its own. */
+    private void failAPayoutWhoseReferenceIsTaken() {
+        String body = """
+                {"reference": "%s:p:a:taken:1", "destination": "a", "amount": 99, "currency": "USD", "metadata": {"payout": "taken"}}""".formatted(world.placement().orElseThrow().clusterName());
+        reject(status, _ -> false);
+        world.gateway().repeat(new Request("POST", "/v1/payouts", Headers.NONE, body.getBytes(UTF_8)), "other");
+        world.time().passMs(5000);
+        reject(429, Rejections::isWrite);
+        payOut("taken");
+        world.time().passMs(500);
+        Restarts.ofLeader(world, ShardKinds.LEDGER, "a");
+        expectAfter(SETTLE_MS, "/v1/sellers/a/payouts/taken", "status", "failed");
     }
 
     private void reject(int with, Predicate<Request> which) {
