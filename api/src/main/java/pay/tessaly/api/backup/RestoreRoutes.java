@@ -94,7 +94,7 @@ public final class RestoreRoutes {
             throw body.invalid("ids", "must list what to fail, unless which is all");
         }
         List<String> keys = body.has("ids") ? body.texts("ids") : List.of();
-        if (!keys.stream().allMatch(RestoreRoutes::isKey)) {
+        if (!keys.stream().map(UnsentTransfers::keyOf).allMatch(RestoreRoutes::isKey)) {
             throw body.invalid("ids", "must each be SELLER/ID or CHECKOUT/ID, as `tpay recover` lists them");
         }
         UnsentTransfers.fail(

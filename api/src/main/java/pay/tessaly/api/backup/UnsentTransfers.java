@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
@@ -18,9 +19,30 @@ import pay.tessaly.engine.recovery.RecoveryQuery;
  * @param failed those that have failed without reaching the gateway
  */
 record UnsentTransfers(Set<String> waiting, Set<String> failed) {
-    /** @param keys none for all that are unsent. If one is neither unsent nor failed, none is failed */
-    static void fail(Exchange exchange, List<String> keys, Consumer<UnsentTransfers> then) {
-        ask(exchange, keys, false, _ -> ask(exchange, keys, true, then));
+    private static final List<String> KINDS = List.of(RecoveryQuery.FindUnsent.REFUND, RecoveryQuery.FindUnsent.PAYOUT);
+
+    /** @param ids none for all that are unsent. Unless each names just one that is unsent or failed, none is failed */
+    static void fail(Exchange exchange, List<String> ids, Consumer<UnsentTransfers> then) {
+        ask(exchange, ids.stream().flatMap(UnsentTransfers::namesOf).toList(), false, found -> {
+            List<String> names = ids.stream().map(found::require).toList();
+            ask(exchange, names, true, now -> {
+                names.forEach(now::require);
+                then.accept(now);
+            });
+        });
+    }
+
+    /** Without the prefix of its kind, if it has one. */
+    static String keyOf(String id) {
+        return KINDS.stream()
+                .filter(id::startsWith)
+                .findFirst()
+                .map(kind -> id.substring(kind.length()))
+                .orElse(id);
+    }
+
+    private static Stream<String> namesOf(String id) {
+        return keyOf(id).equals(id) ? KINDS.stream().map(kind -> kind + id) : Stream.of(id);
     }
 
     private static void ask(Exchange exchange, List<String> keys, boolean fails, Consumer<UnsentTransfers> then) {
@@ -31,17 +53,24 @@ record UnsentTransfers(Set<String> waiting, Set<String> failed) {
                 found.waiting.addAll(answer.list(Decoder::text));
                 found.failed.addAll(answer.list(Decoder::text));
             }
-            keys.forEach(found::require);
             then.accept(found);
         });
     }
 
-    private void require(String key) {
-        if (!waiting.contains(key) && !failed.contains(key)) {
+    private String require(String id) {
+        List<String> names = namesOf(id)
+                .filter(name -> waiting.contains(name) || failed.contains(name))
+                .toList();
+        if (names.isEmpty()) {
             throw new Problem(
                     409,
                     "not_unsent",
-                    key + " is no unsent refund or payout: it is unknown, has ended, or has gone to the gateway");
+                    id + " is no unsent refund or payout: it is unknown, has ended, or has gone to the gateway");
         }
+        if (names.size() > 1) {
+            throw Problem.invalid(
+                    "ids", "has one that is both a refund and a payout; write " + String.join(" or ", names));
+        }
+        return names.getFirst();
     }
 }

@@ -79,7 +79,7 @@ final class BreakResolution {
                 .check(
                         () -> Valid.requireNoCardNumber("note", note),
                         saved -> breakIn(saved).note().equals(note),
-                        this::requireMoney);
+                        this::requireBreak);
     }
 
     private static Break breakIn(Decoder found) {
@@ -87,15 +87,15 @@ final class BreakResolution {
         return Break.read(found);
     }
 
-    private void requireMoney() {
-        if (!moves(direction) || !currency.isEmpty()) {
-            save();
-            return;
-        }
-        // An unknown row's break never changes while it is open, so what is read here still holds at the commit.
+    private void requireBreak() {
+        // A break's id never changes, nor does an unknown row's break while it is open. So this still holds at the
+        // commit.
         exchange.read(id.shard(), new ReconcileQuery.FindBreak(id.number()), answer -> {
-            Break found = breakIn(answer);
-            if (found.isOpen() && found.difference().either().currency().isEmpty()) {
+            Break found = id.require(breakIn(answer));
+            if (moves(direction)
+                    && currency.isEmpty()
+                    && found.isOpen()
+                    && found.difference().either().currency().isEmpty()) {
                 throw body.invalid("amount", "and currency must be given, since this row's can't be read");
             }
             save();

@@ -89,14 +89,13 @@ public final class BreakRoutes {
                             }
                             Decoder body = Exchange.open(answer);
                             boolean posting = body.flag();
+                            Break found = id.require(Break.read(body));
                             if (posting && pollsLeft > 0) {
                                 exchange.reactor()
                                         .loop()
                                         .schedule(POSTING_POLL_MS, () -> show(exchange, id, pollsLeft - 1));
                             } else {
-                                exchange.json(
-                                        posting && !exchange.isRead() ? 202 : 200,
-                                        json -> view(Break.read(body), json));
+                                exchange.json(posting && !exchange.isRead() ? 202 : 200, json -> view(found, json));
                             }
                         }));
     }

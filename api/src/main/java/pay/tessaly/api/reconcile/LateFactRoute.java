@@ -1,6 +1,7 @@
 package pay.tessaly.api.reconcile;
 
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.engine.json.Json;
@@ -25,15 +26,37 @@ public final class LateFactRoute {
                             LateFactRoute::view)
                     .answer(exchange);
         } else {
-            new Listing<>(
-                            "late_facts",
-                            "f",
-                            ReconcileQuery.ListLateFacts::new,
-                            LateFact::read,
-                            LateFact::id,
-                            LateFactRoute::view)
-                    .answer(exchange);
+            requireCursor(
+                    exchange,
+                    () -> new Listing<>(
+                                    "late_facts",
+                                    "f",
+                                    ReconcileQuery.ListLateFacts::new,
+                                    LateFact::read,
+                                    LateFact::id,
+                                    LateFactRoute::view)
+                            .answer(exchange));
         }
+    }
+
+    /** Goes on unless {@code after} is a fact that a restore has lost, whose number may now lie past unread ones. */
+    private static void requireCursor(Exchange exchange, Runnable then) {
+        String after = exchange.target().parameter("after");
+        Numbered from =
+                after == null ? null : Numbered.parse(exchange, "f", after).orElse(null);
+        if (from == null || from.number() == 0) {
+            then.run();
+            return;
+        }
+        exchange.read(from.shard(), new ReconcileQuery.ListLateFacts(from.number() - 1, 1), answer -> {
+            if (answer.list(LateFact::read).stream().noneMatch(fact -> fact.series() == from.series())) {
+                throw new Problem(
+                        410,
+                        "cursor_lost",
+                        "there is no such late fact, as when a restore has lost it; go back to an earlier one, or to the start");
+            }
+            then.run();
+        });
     }
 
     public static void view(LateFact fact, JsonGenerator json) {

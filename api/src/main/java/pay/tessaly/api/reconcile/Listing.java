@@ -39,7 +39,7 @@ record Listing<T>(
         var unread = new ArrayDeque<>(all.list());
         String after = exchange.target().parameter("after");
         Numbered from = after == null || after.isEmpty()
-                ? new Numbered(unread.getFirst(), 0)
+                ? new Numbered(unread.getFirst(), 0, 0)
                 : Numbered.parse(exchange, letter, after)
                         .orElseThrow(() -> Problem.invalid("after", "must be an id from this list"));
         unread.removeIf(shard -> shard.id() < from.shard().id());

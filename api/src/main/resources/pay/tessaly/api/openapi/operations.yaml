@@ -398,7 +398,7 @@ schemas:
   UnsentToFail:
     type: object
     properties:
-      ids: {type: array, items: {type: string}}
+      ids: {type: array, items: {type: string}, description: "As they are listed. One that is both a refund and a payout needs `refund:` or `payout:` in front."}
       which: {type: string, enum: [all]}
   UnsentFailed:
     type: object

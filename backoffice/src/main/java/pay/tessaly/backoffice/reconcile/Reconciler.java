@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -22,6 +23,7 @@ import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.reconcile.Break;
@@ -67,6 +69,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     private long committedAtMs = Matching.NEVER;
     private long proposedUpToMs = Matching.NEVER;
     private long committedUpToMs = Matching.NEVER;
+    private boolean proposedSeries;
     private boolean workDue;
     private boolean ended;
 
@@ -147,7 +150,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     public void tick() {
         followSplits();
         relays.values().forEach(FeedRelay::tick);
-        if (!pace.takeStep()) {
+        if (awaitsSeries() || !pace.takeStep()) {
             return;
         }
         long nowMs = reactor.loop().nowMs();
@@ -169,6 +172,20 @@ final class Reconciler implements StateMachineExtension.Duty {
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
             positions.values().forEach(keeper -> keeper.tick(nowMs));
         }
+    }
+
+    /** A restored shard opens no break under an id that the lost cluster may have used for another. */
+    private boolean awaitsSeries() {
+        Placement placement = reactor.view().placement();
+        int series = Break.seriesOf(placement.clusterId());
+        boolean awaits = state.breaks().series() != series
+                && !RecoveryStage.of(placement).hasResumed()
+                && !ownership().isFilling();
+        if (awaits && !proposedSeries && state.books().level().atLeast(FeatureLevel.V0_4)) {
+            proposedSeries = true;
+            propose(new ReconcileCommand.StartSeries(series));
+        }
+        return awaits;
     }
 
     /** Rows that were sorted before a child was known lack its share, which would pass for missing at the gateway. */
@@ -254,7 +271,7 @@ final class Reconciler implements StateMachineExtension.Duty {
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
-            case ReconcileCommand.Correct _, ReconcileCommand.Mended _ ->
+            case ReconcileCommand.Correct _, ReconcileCommand.Mended _, ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;
         };

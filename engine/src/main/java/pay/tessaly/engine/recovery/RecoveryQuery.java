@@ -25,12 +25,16 @@ public sealed interface RecoveryQuery extends Encodable {
     record Status(String afterKey) implements RecoveryQuery {}
 
     /**
-     * Gives the keys of the refunds and payouts that are unsent, and then of those that have failed unsent.
+     * Gives the refunds and payouts that are unsent, and then those that have failed unsent. A checkout and a seller may
+     * share an id, so each is named by its kind's prefix and its key.
      *
-     * @param sagas their keys, or none for all that are unsent
+     * @param sagas their names, or none for all that are unsent
      * @param fails whether to fail those that are proved never to have been made
      */
-    record FindUnsent(List<String> sagas, boolean fails) implements RecoveryQuery {}
+    record FindUnsent(List<String> sagas, boolean fails) implements RecoveryQuery {
+        public static final String REFUND = "refund:";
+        public static final String PAYOUT = "payout:";
+    }
 
     /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. The owner is empty below V0_4. */
     record FindLateFact(String operation, String owner) implements RecoveryQuery {}
@@ -68,24 +72,26 @@ public sealed interface RecoveryQuery extends Encodable {
     }
 
     private static Encodable findUnsent(FindUnsent asked, @Nullable Recovery recovery, SagaStateMachine book) {
-        Set<String> keys = Set.copyOf(asked.sagas);
+        String kind = book instanceof Orchestrator ? FindUnsent.REFUND : FindUnsent.PAYOUT;
+        Set<String> names = Set.copyOf(asked.sagas);
         List<OperationRef> unsent = recovery == null
                 ? List.of()
                 : recovery.held()
                         .unsent()
                         .map(GatewayCall::ref)
-                        .filter(ref -> keys.isEmpty() || keys.contains(HeldCalls.keyOf(ref)))
+                        .filter(ref -> names.isEmpty() || names.contains(kind + HeldCalls.keyOf(ref)))
                         .toList();
         if (recovery != null && asked.fails) {
             unsent.forEach(recovery.held()::failIfProved);
         }
         List<String> failed = asked.sagas.stream()
-                .filter(key -> book.find(key) instanceof OneStepSaga saga
+                .filter(name -> name.startsWith(kind)
+                        && book.find(name.substring(kind.length())) instanceof OneStepSaga saga
                         && saga.step().isDeclined()
                         && saga.step().operation().isEmpty())
                 .toList();
-        return out ->
-                out.list(unsent, (ref, to) -> to.text(HeldCalls.keyOf(ref))).list(failed, (key, to) -> to.text(key));
+        return out -> out.list(unsent, (ref, to) -> to.text(kind + HeldCalls.keyOf(ref)))
+                .list(failed, (key, to) -> to.text(key));
     }
 
     @Override

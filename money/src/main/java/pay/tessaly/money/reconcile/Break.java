@@ -9,12 +9,14 @@ import pay.tessaly.base.Encoder;
 /**
  * A difference that is booked against the suspense account.
  *
+ * @param series 0, or that of the restored cluster which opened it. The lost one may have used its number for another break
  * @param number counts from 1 on each shard
  * @param version rises with each change
  * @param keyName the key that resolved it. It is empty if none did, or if a release before 0.3 was running
  */
 public record Break(
         int shard,
+        int series,
         int number,
         int version,
         Difference difference,
@@ -26,6 +28,12 @@ public record Break(
         implements Encodable {
     /** Leads a key's name. It stands before a resolution, none of which has this number. */
     private static final int SIGNED = 100;
+
+    /** An id has the series in the digits above the number. */
+    public static final long SERIES_UNIT = 1_000_000_000;
+
+    /** With one more digit, an id in a note could pass for a card number. */
+    private static final int MAX_SERIES = 999;
 
     /** Where the amount went from suspense. */
     public enum Resolution {
@@ -40,8 +48,21 @@ public record Break(
         static final List<Resolution> ALL = List.of(values());
     }
 
+    public static int seriesOf(long restoredCluster) {
+        return 1 + Math.floorMod(restoredCluster, MAX_SERIES);
+    }
+
+    /** Writes nothing for series 0, which leaves the form of earlier releases. What follows never starts with a negative number. */
+    static Encoder writeSeries(int series, Encoder out) {
+        return series == 0 ? out : out.number(-series);
+    }
+
+    static int readSeries(Decoder in) {
+        return in.fork().number() < 0 ? (int) -in.number() : 0;
+    }
+
     public String id() {
-        return "b" + shard + '-' + number;
+        return "b" + shard + '-' + (series * SERIES_UNIT + number);
     }
 
     /** See {@link Booked#subject}. */
@@ -63,7 +84,7 @@ public record Break(
     }
 
     Break resolved(Difference now, Resolution how, String why, String byKey, long nowMs) {
-        return new Break(shard, number, version + 1, now, foundAtMs, how, why, byKey, nowMs);
+        return new Break(shard, series, number, version + 1, now, foundAtMs, how, why, byKey, nowMs);
     }
 
     /** Writes nothing for an empty name, which leaves release 0.2's form. */
@@ -77,7 +98,7 @@ public record Break(
 
     @Override
     public void write(Encoder out) {
-        difference.write(out.number(shard).number(number).number(version));
+        difference.write(writeSeries(series, out).number(shard).number(number).number(version));
         writeKeyName(keyName, out.number(foundAtMs))
                 .choice(resolution)
                 .text(note)
@@ -85,6 +106,7 @@ public record Break(
     }
 
     public static Break read(Decoder in) {
+        int series = readSeries(in);
         int shard = in.count();
         int number = in.count();
         int version = in.count();
@@ -93,6 +115,7 @@ public record Break(
         String keyName = readKeyName(in);
         return new Break(
                 shard,
+                series,
                 number,
                 version,
                 difference,

@@ -31,6 +31,9 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
     private final BitSet open = new BitSet();
     private int count;
 
+    /** Of the breaks that are opened from now on. */
+    private int series;
+
     Breaks(int shard, Archive archive, Books books) {
         this.shard = shard;
         this.archive = archive;
@@ -223,7 +226,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     private Break open(Difference found, long nowMs) {
         count++;
-        return save(new Break(shard, count, 1, found, nowMs, Break.Resolution.OPEN, "", "", nowMs));
+        return save(new Break(shard, series, count, 1, found, nowMs, Break.Resolution.OPEN, "", "", nowMs));
     }
 
     /** Answers with the break as it now is, which shows the caller whether its own resolution took effect. */
@@ -290,6 +293,14 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         return found != null && found.shard() == shard ? found : null;
     }
 
+    public int series() {
+        return series;
+    }
+
+    void startSeries(int next) {
+        series = next;
+    }
+
     /** The highest number. */
     public int count() {
         return count;
@@ -307,7 +318,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 .filter(number -> given.contains(requireNonNull(find(number)).subject()))
                 .forEach(moved::set);
         open.andNot(moved);
-        out.number(count).bytes(moved.toByteArray());
+        Break.writeSeries(series, out).number(count).bytes(moved.toByteArray());
     }
 
     public void takeOver(Decoder in) {
@@ -359,10 +370,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     @Override
     public void write(Encoder out) {
-        out.number(count).bytes(open.toByteArray());
+        Break.writeSeries(series, out).number(count).bytes(open.toByteArray());
     }
 
     void load(Decoder in) {
+        series = Break.readSeries(in);
         count = in.count();
         open.or(BitSet.valueOf(in.bytes()));
     }

@@ -11,11 +11,13 @@ import pay.tessaly.base.FeatureLevel;
 /**
  * Something that the gateway did by itself, and that is booked.
  *
+ * @param series as a {@link Break}'s
  * @param number counts from 1 on each shard
  * @param transfer the id of the refund or payout that failed, otherwise empty
  * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all
  */
-public record LateFact(int shard, int number, Booked booked, long bookedAtMs, String transfer, boolean isSilent)
+public record LateFact(
+        int shard, int series, int number, Booked booked, long bookedAtMs, String transfer, boolean isSilent)
         implements Encodable {
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
@@ -78,12 +80,12 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
     }
 
     public String id() {
-        return "f" + shard + '-' + number;
+        return "f" + shard + '-' + (series * Break.SERIES_UNIT + number);
     }
 
     @Override
     public void write(Encoder out) {
-        booked.write(out.number(shard).number(number));
+        booked.write(Break.writeSeries(series, out).number(shard).number(number));
         out.number(bookedAtMs);
         if (booked.movement().type().isFailure()) {
             (isSilent ? out.number(SILENT) : out).text(transfer);
@@ -91,16 +93,17 @@ public record LateFact(int shard, int number, Booked booked, long bookedAtMs, St
     }
 
     public static LateFact read(Decoder in) {
+        int series = Break.readSeries(in);
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
         long bookedAtMs = in.number();
         boolean isFailure = booked.movement().type().isFailure();
         boolean isSilent = isFailure && in.skipIf(SILENT);
-        return new LateFact(shard, number, booked, bookedAtMs, isFailure ? in.text() : "", isSilent);
+        return new LateFact(shard, series, number, booked, bookedAtMs, isFailure ? in.text() : "", isSilent);
     }
 
     LateFact announced(long nowMs) {
-        return new LateFact(shard, number, booked, nowMs, transfer, false);
+        return new LateFact(shard, series, number, booked, nowMs, transfer, false);
     }
 }

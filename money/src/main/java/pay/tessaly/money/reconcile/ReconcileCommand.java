@@ -65,6 +65,9 @@ public sealed interface ReconcileCommand extends Encodable {
     record Reinstate(String checkout, List<Trace> traces, List<BookRefund> refunds, List<TakeBack> lateFacts)
             implements ReconcileCommand {}
 
+    /** The shard's cluster was restored. Only the leader proposes it, since V0_4. */
+    record StartSeries(int series) implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -88,6 +91,7 @@ public sealed interface ReconcileCommand extends Encodable {
                 }
             }
             case Correct(Correction correction) -> correction.write(out.number(30));
+            case StartSeries(int series) -> out.number(81).number(series);
             case Mended() -> out.number(31);
             case BookRow(Movement row, int gateway) ->
                 row.write(gateway == 0 ? out.number(3) : out.number(32).number(gateway));
@@ -142,6 +146,7 @@ public sealed interface ReconcileCommand extends Encodable {
                 yield new BookRow(Movement.read(in), gateway);
             }
             case 31 -> new Mended();
+            case 81 -> new StartSeries(in.count());
             case 80 ->
                 new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->
                         (TakeBack) read(from)));

@@ -82,6 +82,10 @@ public final class Reconciliation implements Encodable {
                 }
                 yield Verdict.OK;
             }
+            case ReconcileCommand.StartSeries(int series) -> {
+                breaks.startSeries(series);
+                yield Verdict.OK;
+            }
             case ReconcileCommand.Mended() -> {
                 needsMending = false;
                 yield Verdict.OK;
@@ -249,7 +253,7 @@ public final class Reconciliation implements Encodable {
         long position = archive.append(
                 Stored.LATE_FACT,
                 LateFact.key(fact, gateway, books.level()),
-                new LateFact(shard, lateFacts, fact, nowMs, transfer, isSilent));
+                new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent));
         archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 

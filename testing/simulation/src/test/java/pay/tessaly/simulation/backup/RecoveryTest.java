@@ -56,6 +56,71 @@ class RecoveryTest {
         assertThat(fail("s228/p").text("code")).isEqualTo("not_unsent");
     }
 
+    @Test
+    void aRefundAndAPayoutWithOneKeyAreFailedApart() {
+        shop.sell("x", "x", "y");
+        shop.world.gateway().intercept(request -> request.method().equals("POST") ? Shop.DOWN : null);
+        shop.refund("x", "y", 100);
+        shop.payOut("x", "r", 0);
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.world.time().passMs(10_000);
+
+        assertThat(fail("x/r").status()).isEqualTo(422);
+        assertThat(fail("refund:x/r").status()).isEqualTo(200);
+        shop.world.time().passMs(1000);
+        shop.steps.resume("{\"unsent\": \"send\"}");
+        shop.world.time().passMs(60_000);
+        assertThat(shop.made(OperationType.REFUND)).isEmpty();
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    void theIdOfALostBreakOrLateFactNamesNoOther() {
+        shop.sell("old", "old");
+        shop.refund("old", "old", 1000);
+        shop.backUp();
+        shop.sell("new", "new");
+        shop.refund("new", "new", 1000);
+        shop.chargeBack("new");
+        shop.chargeBack("old");
+        String lost = breakOf("new");
+        String lostFact = lateFacts("").findValuesAsString("id").getFirst();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+
+        assertThat(lateFacts(lostFact).path("code").asString()).isEqualTo("cursor_lost");
+        assertThat(lateFacts(lateFacts("").findValuesAsString("id").getFirst()).path("late_facts"))
+                .isEmpty();
+        assertThat(chargeToSeller(lost).status()).isEqualTo(404);
+        assertThat(shop.call("GET", lost, "").status()).isEqualTo(404);
+        assertThat(shop.payable("old")).isZero();
+        assertThat(chargeToSeller(breakOf("old")).status()).isEqualTo(200);
+        assertThat(shop.payable("old")).isEqualTo(-1000);
+    }
+
+    private JsonNode lateFacts(String after) {
+        return shop.call("GET", "/v1/late-facts?after=" + after, "").body();
+    }
+
+    private String breakOf(String checkout) {
+        String breaks = "/v1/reconciliation/breaks";
+        return shop.world
+                .client()
+                .get(breaks)
+                .path("breaks")
+                .valueStream()
+                .filter(each -> each.path("checkout").asString().equals(checkout))
+                .map(each -> breaks + '/' + each.path("id").asString())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Reply chargeToSeller(String path) {
+        return shop.call("POST", path + "/resolve", "{\"resolution\": \"seller\", \"note\": \"ticket\"}");
+    }
+
     private Reply fail(String ids) {
         return shop.call("POST", "/v1/restore/fail", "{\"ids\": [\"" + ids + "\"]}");
     }
