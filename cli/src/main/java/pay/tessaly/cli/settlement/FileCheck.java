@@ -282,7 +282,7 @@ public final class FileCheck {
         Map<String, String> paths = new LinkedHashMap<>();
         byOperation.forEach((key, sides) -> {
             Matcher reference = OWN_REFERENCE.matcher(sides.reference);
-            if (sides.inLedger.isEmpty() && reference.matches()) {
+            if (sides.inLedger.isEmpty() && sides.ledgerType.isEmpty() && reference.matches()) {
                 paths.put(
                         key,
                         reference.replaceFirst(

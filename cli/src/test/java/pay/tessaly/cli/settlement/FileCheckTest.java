@@ -119,6 +119,18 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aSaleThatItsFailureHasUndoneIsNotInFlight(boolean isPosted) {
+        check.addRow(new SettlementFile.Row(2, "op", "capture", "t:c:c:s:1", "USD", 4));
+        if (isPosted) {
+            entry("sale", 5);
+            entry("capture_failed", -5);
+        }
+
+        assertThat(check.unpostedSagas()).hasSize(isPosted ? 0 : 1);
+    }
+
     @Test
     void aPayoutsExcessIsPartOfItsFailure() {
         row("payout", -5);
