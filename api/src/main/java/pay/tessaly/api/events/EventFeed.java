@@ -96,7 +96,10 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     private static void show(Exchange exchange, FeedPager.Page<Event> page) {
         exchange.json(200, json -> {
             Json.objects(
-                    json, "events", page.items(), event -> EventViews.of(event).write(json));
+                    json,
+                    "events",
+                    ReleaseOrder.beforeLaterRefunds(page.items()),
+                    event -> EventViews.of(event).write(json));
             json.writeStringProperty("next", page.next().text(exchange.placement()))
                     .writeBooleanProperty("more", page.more());
         });

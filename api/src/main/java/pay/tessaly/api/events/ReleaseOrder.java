@@ -39,7 +39,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     void mustWait(List<Event> events, Consumer<Boolean> then) {
         List<Funds> released = events.stream()
                 .filter(event -> event.kind() == Stored.RELEASED_FUNDS)
-                .map(event -> Funds.read(new Decoder(event.value())))
+                .map(ReleaseOrder::fundsOf)
                 .toList();
         hasOpenSale(released, isOpen -> {
             if (isOpen) {
@@ -110,6 +110,44 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
                 })));
     }
 
+    /** Within a page, moves each release ahead of its checkout's later refunds. The other events keep their order. */
+    static List<Event> beforeLaterRefunds(List<Event> page) {
+        List<Event> ordered = new ArrayList<>(page.size());
+        for (Event event : page) {
+            ordered.add(
+                    event.kind() == Stored.RELEASED_FUNDS ? placeOf(fundsOf(event), ordered) : ordered.size(), event);
+        }
+        return ordered;
+    }
+
+    private static int placeOf(Funds funds, List<Event> earlier) {
+        int place = earlier.size();
+        for (int index = place - 1; index >= 0; index--) {
+            Event event = earlier.get(index);
+            if (precedes(event, funds) && !isEndOfLegs(event)) {
+                break;
+            }
+            if (isRefundOf(event, funds)) {
+                place = index;
+            }
+        }
+        return place;
+    }
+
+    /** Where legs end alone, the checkout's own end is no sale. */
+    private static boolean isEndOfLegs(Event event) {
+        return event.kind() == Stored.CHECKOUT
+                && Checkout.read(event.key(), new Decoder(event.value())).perLeg() != null;
+    }
+
+    private static Funds fundsOf(Event release) {
+        return Funds.read(new Decoder(release.value()));
+    }
+
+    private static boolean isRefundOf(Event event, Funds funds) {
+        return event.kind() == Stored.REFUND && Saga.ownerOf(event.key()).equals(funds.checkout());
+    }
+
     /** The sale may be from before the split that made the shard. */
     private boolean waitsForParent(Placement placement, Shard shard, FeedPager.Run<Event> unread) {
         return unread.parentsEnd() > 0
@@ -134,8 +172,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
             case Stored.CHECKOUT -> event.key().equals(funds.checkout());
             case Stored.ENDED_LEG -> event.key().equals(EndedLeg.key(funds.checkout(), funds.seller()));
             case Stored.REFUND ->
-                Saga.ownerOf(event.key()).equals(funds.checkout())
-                        && EventViews.of(event).atMs() <= funds.releasedAtMs();
+                isRefundOf(event, funds) && EventViews.of(event).atMs() <= funds.releasedAtMs();
             default -> false;
         };
     }

@@ -17,6 +17,9 @@ class FeedOrderTest {
             {"shopper": "u", "currency": "USD", "payment_method": "tok",
              "legs": [{"seller": "s", "amount": 900, "payable_on_release": true}]}""";
 
+    private static final List<String> AROUND_RELEASE =
+            List.of("checkout.completed c", "refund.succeeded c", "funds.released c", "refund.succeeded c");
+
     private final Timeline time = new Timeline(1, null);
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 1));
@@ -44,12 +47,26 @@ class FeedOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
     void aRefundComesAfterAnEarlierRelease() {
+        refundAroundRelease();
+        assertThat(readAll(100)).containsExactlyElementsOf(AROUND_RELEASE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
+    void alsoIfAPageEndsBetweenThem() {
+        refundAroundRelease();
+        for (int limit = 1; limit < AROUND_RELEASE.size(); limit++) {
+            assertThat(readAll(limit)).containsExactlyElementsOf(AROUND_RELEASE);
+        }
+    }
+
+    private void refundAroundRelease() {
+        String refund = "{\"seller\": \"s\", \"amount\": 5}";
         call("PUT", "c?wait=9", ORDER);
+        call("PUT", "c/refunds/before?wait=9", refund);
         call("POST", "c/legs/s/release", "");
-        call("PUT", "c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
-        assertThat(readAll(100)).containsExactly("checkout.completed c", "funds.released c", "refund.succeeded c");
+        call("PUT", "c/refunds/after?wait=9", refund);
     }
 
     @Test
