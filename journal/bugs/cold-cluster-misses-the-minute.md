@@ -1,6 +1,6 @@
 # cold-cluster-misses-the-minute
 
-**Found by** a model's reading of this project's manual and journal. It is **open**, and **no test shows it**.
+**Found by** a model's reading of this project's manual and journal. It is **open**.
 
 **How it showed.** [On 970 cold machines](../thousand-machines.md), 776 of 5.9 million checkouts took over 60 s, and the slowest 91. Money moved once.
 
@@ -14,6 +14,11 @@ Reactors waited for up to 1.7 s there, which is longer than a lease, so [the cau
 | 10 to 120, in 21 runs | Up to 5 nodes of 12 gave up their leaders, and up to 42% of the checkouts were refused. No accepted one was found late, though nine of the runs timed only its capture |
 | 200, in 4 runs | The slowest capture came after 47 s. In one run, readers saw three checkouts end after over 60 s, but their own reads were retried 3 s apart |
 
-That one run is too near the limit to show anything, and no compiler makes a node 200 times slower. The simulation has no cost for a connection, and the run needs hundreds of machines. So nothing was changed.
+That one run is too near the limit to show anything, and no compiler makes a node 200 times slower. The simulation has no cost for a connection, and the run needs hundreds of machines.
+
+Slowing all nodes at once does show it. Three nodes began a sale of 100 a second at a stretch of 20, which fell to 1 over 100 s. They accepted 57 checkouts, and 150 of those 171 captures came over 60 s later. At a stretch of 4 all 3,000 were on time.
+That is the load of [a crowded restart](crowded-restart-misses-the-minute.md), whose attempts apply here, and whose one kept change should help. Refusing more can't end it, since 98% were refused. Whether the real run had this cause is unknown.
 
 **What to do.** Let a large new cluster warm up at a low rate before a sale. We haven't measured how much that helps.
+
+**Test.** `StarvedNodesTest.coldNodesKeepTheMinute` is expected to fail. `coolNodesKeepTheMinute` is its control.

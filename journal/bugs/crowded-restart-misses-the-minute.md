@@ -21,8 +21,20 @@ That fits the real runs' silence of 54 s, but we haven't traced those, so their 
 | --- | --- |
 | [Renewals](slow-disks-keep-leader-from-gateway.md) at every tick | Tried. They wait in the same queues, and made it worse: at a stretch of 10, captures were late in 4 seeds of 4, against none |
 | Call without a lease | A deposed leader would call too. Money moving once comes first |
-| A lease that grows with the round trip | Not built. Followers would have to promise as much, and keep that promise across a restart. It is the likeliest fix |
+| A lease that grows with the round trip | Not built. Followers would have to promise as much, and keep that promise across a restart. |
 | Refuse work while the lease is missing | Not built. It can't help what was accepted before |
+
+**On real processes.** Three nodes restarted with 48,000 captures to look up. Once 3,000 calls had left, twenty busy loops joined them on their two cores. The gateway had a third core to itself, so the delay is the nodes'. Each row is one run, on a machine whose other cores were busy, so only large differences mean anything.
+
+| Build | Calls made 50 s later |
+| --- | --- |
+| As it was | 17,344 |
+| Calls wait for the lease in one list, and leave 128 in a turn of the loop | 9,520 |
+| The same, and all leave at once. **Kept** | 35,347 |
+| An unsafe lease of 10 s, to see what any longer lease could give | All, after 46 s |
+
+Each call that lacked the lease looked for it again every 25 ms, so 16,000 of them gave a starved node 640,000 tasks a second. `LeaseWaiters` has one timer for all, which `GatewaySchedulerTest.callsCostNothingWhileTheyWaitForTheLease` shows. Letting them go in turns was a wrong guess.
+Every build made next to no calls for the first 15 to 25 s, the one with the long lease too. So a longer lease wouldn't end the bug, and it would put the fence at risk.
 
 **What to do.** Give nodes CPUs of their own. The late payments end by themselves once the host has room.
 

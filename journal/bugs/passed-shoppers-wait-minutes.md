@@ -15,5 +15,6 @@ In another run one node never met enough refusals for a limit, since the other t
 **Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
 
 **What is left.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
+Once they are accepted, no order of calls can help. In the test, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.
 
 **Tests.** `GatewayCapacityTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -45,6 +45,7 @@ public final class CallDispatcher {
     private final ObjectOpenHashSet<InFlightCall> open = new ObjectOpenHashSet<>();
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
+    private final LeaseWaiters leaseWaiters;
     private final ShardFeed feed;
     private final SearchCanary canaries;
     private final Briefings briefings;
@@ -71,6 +72,7 @@ public final class CallDispatcher {
             Function<String, @Nullable Saga> sagas,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
+        leaseWaiters = new LeaseWaiters(leader, scheduler::enqueue);
         briefings = new Briefings(this, leader);
         this.feed = feed;
         canaries = new SearchCanary(scheduler.gateway());
@@ -350,6 +352,10 @@ public final class CallDispatcher {
 
     public AbsenceProof absenceProof(OperationRef ref) {
         return new AbsenceProof(this, ref);
+    }
+
+    LeaseWaiters leaseWaiters() {
+        return leaseWaiters;
     }
 
     Pauses pauses() {

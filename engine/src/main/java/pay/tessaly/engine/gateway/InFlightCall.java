@@ -19,7 +19,6 @@ import pay.tessaly.money.saga.SpoiledKeys;
  * and from then on {@link CallSafety} says what may be sent and what is proved.
  */
 final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
-    private static final long LEASE_WAIT_MS = 25;
     private static final long FIRST_PAUSE_MS = 200;
     private static final long MAX_PAUSE_MS = 4000;
 
@@ -168,7 +167,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             return false;
         }
         if (!dispatcher.leader().holdsLease()) {
-            requeueAfter(LEASE_WAIT_MS);
+            dispatcher.leaseWaiters().add(this);
             return false;
         }
         GatewayCall call = call();

@@ -2,6 +2,7 @@ package pay.tessaly.engine.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,13 +22,14 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
-    private static final class SureLeader implements Leader {
+    private final class TestLeader implements Leader {
         @Override
         public void propose(Encodable command) {}
 
         @Override
         public boolean holdsLease() {
-            return true;
+            looksAtLease++;
+            return hasLease;
         }
 
         @Override
@@ -51,7 +53,9 @@ class GatewaySchedulerTest {
         }
 
         @Override
-        public void later(long delayMs, Runnable task) {}
+        public void later(long delayMs, Runnable task) {
+            loop.schedule(delayMs, task);
+        }
 
         @Override
         public byte[] image() {
@@ -61,6 +65,8 @@ class GatewaySchedulerTest {
 
     private final SteppedLoop loop = new SteppedLoop();
     private final GatewayCapacity capacity = new GatewayCapacity(0);
+    private boolean hasLease = true;
+    private int looksAtLease;
 
     private static HttpGateway.Endpoint answering(int status) {
         return (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
@@ -85,7 +91,7 @@ class GatewaySchedulerTest {
                 scheduler,
                 new ShardFeed(new References("test")),
                 loop,
-                new SureLeader(),
+                new TestLeader(),
                 () -> FeatureLevel.LATEST,
                 new SpoiledKeys(),
                 _ -> null,
@@ -107,6 +113,23 @@ class GatewaySchedulerTest {
         assertThat(whyFullAt(0)).contains("isn't answering");
         assertThat(whyFullAt(1)).isNull();
         assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+    }
+
+    @Test
+    void callsCostNothingWhileTheyWaitForTheLease() {
+        hasLease = false;
+        List<String> sent = new ArrayList<>();
+        startCalls(List.of((_, _, _) -> sent.add("call")));
+        looksAtLease = 0;
+        for (int turn = 0; turn < 40; turn++) {
+            loop.runTimers();
+        }
+        assertThat(looksAtLease).isLessThan(100);
+        assertThat(sent).isEmpty();
+
+        hasLease = true;
+        loop.runTimers();
+        assertThat(sent).hasSize(1000);
     }
 
     @Test

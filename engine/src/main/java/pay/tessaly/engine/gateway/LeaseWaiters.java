@@ -1,0 +1,41 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import pay.tessaly.cluster.statemachine.Leader;
+
+/**
+ * Keeps a leader's calls while it has no lease, at the cost of one timer. The lease is most often missing because the reactor is
+ * behind, and thousands of calls that each looked for it again and again would keep it so.
+ */
+final class LeaseWaiters {
+    private static final long LOOK_EVERY_MS = 25;
+
+    private final Leader leader;
+    private final Consumer<InFlightCall> release;
+    private final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
+    private boolean looking;
+
+    LeaseWaiters(Leader leader, Consumer<InFlightCall> release) {
+        this.leader = leader;
+        this.release = release;
+    }
+
+    void add(InFlightCall inFlightCall) {
+        waiting.add(inFlightCall);
+        if (!looking) {
+            looking = true;
+            leader.later(LOOK_EVERY_MS, this::look);
+        }
+    }
+
+    private void look() {
+        for (int left = waiting.size(); left > 0 && leader.holdsLease(); left--) {
+            release.accept(waiting.remove());
+        }
+        looking = !waiting.isEmpty();
+        if (looking) {
+            leader.later(LOOK_EVERY_MS, this::look);
+        }
+    }
+}
