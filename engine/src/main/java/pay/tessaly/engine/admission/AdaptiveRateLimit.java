@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * <p>There is no limit until a large share of calls is refused. Real overload always gets there, since what is refused comes
  * back on top of the new calls, and stray refusals don't. Then each refusal lowers the rate and each answer raises it, by steps
  * whose ratio is the share that ends up refused, whatever the gateway's size and the number of nodes. A lower rate is kept only
- * if it lowers that share: if not, the refusals are taken for strays, and the limit is lifted.
+ * if it lowers that share: if not, the refusals are taken for strays, and the limit is lifted. A {@link JointTrial} checks that.
  */
 final class AdaptiveRateLimit {
     /** The share of refusals, beyond the strays, that starts a limit. */
@@ -25,7 +25,7 @@ final class AdaptiveRateLimit {
     /** What a refusal takes off the rate, up to a twentieth of it. */
     private static final double STEP_PER_S = 2;
 
-    private static final double MIN_PER_S = 2;
+    static final double MIN_PER_S = 2;
 
     /** The rate must have fallen to this part of an earlier one, before the two are compared. */
     private static final double TRIAL_CUT = 0.6;
@@ -63,6 +63,7 @@ final class AdaptiveRateLimit {
     private final DecayingRate refused = new DecayingRate(1000);
     private final DecayingRate sentLonger = new DecayingRate(3000);
     private final DecayingRate refusedLonger = new DecayingRate(3000);
+    private final JointTrial jointTrial = new JointTrial();
     private double perS = Double.POSITIVE_INFINITY;
     private double cutsLeft;
     private double capacityPerS = Double.POSITIVE_INFINITY;
@@ -92,8 +93,18 @@ final class AdaptiveRateLimit {
         return Double.isFinite(perS);
     }
 
+    /** The rate at which calls may leave now. */
     double perS() {
+        return Math.min(perS, jointTrial.perS());
+    }
+
+    /** The rate that work is admitted by. It leaves out a joint trial, which only delays calls for a second. */
+    double learnedPerS() {
         return perS;
+    }
+
+    void setTimeOfDay(long wallMs) {
+        jointTrial.setTimeOfDay(wallMs);
     }
 
     /**
@@ -138,6 +149,13 @@ final class AdaptiveRateLimit {
         if (!isOn() && sinceSwitchMs > LIFT_MS) {
             trialAfterMs = FIRST_TRIAL_MS;
         }
+        if (jointTrial.pass(elapsedMs, sentLonger.perS(), isOn() || strayShare == 0 ? 0 : longerShare())) {
+            strayShare = 0;
+            if (!isOn()) {
+                impose();
+                perS = Math.max(MIN_PER_S, jointTrial.takenShare() * sentLonger.perS());
+            }
+        }
         // A silent gateway refuses nothing either.
         if (sinceFullMs > LIFT_MS && 2 * answeredSinceFull >= sentSinceFull) {
             perS = Double.POSITIVE_INFINITY;
@@ -146,6 +164,7 @@ final class AdaptiveRateLimit {
 
     /** @param waitS of this node's checkouts and captures. Nodes whose calls wait longer put up with more refusals, and so win from the others */
     void observe(int sentNow, int answeredNow, int refusedNow, double waitS) {
+        jointTrial.observe(sentNow, refusedNow);
         sent.add(sentNow);
         refused.add(refusedNow);
         sentLonger.add(sentNow);
@@ -161,7 +180,7 @@ final class AdaptiveRateLimit {
         if (isOn()) {
             adjust(answeredNow, refusedNow, Math.min(OVERLOAD_SHARE, BASE_SHARE + SHARE_PER_WAIT_S * waitS));
             sample(sentNow, refusedNow);
-            double share = refusedLonger.count() / Math.max(1, sentLonger.count());
+            double share = longerShare();
             if (perS < LOW_PER_S && sinceSwitchMs > trialAfterMs && answeredNow > 0 && share <= MAX_STRAY_SHARE) {
                 trialAfterMs = Math.min(LAST_TRIAL_MS, 2 * trialAfterMs);
                 beforeTrialPerS = perS;
@@ -173,6 +192,10 @@ final class AdaptiveRateLimit {
                 impose();
             }
         }
+    }
+
+    private double longerShare() {
+        return refusedLonger.count() / Math.max(1, sentLonger.count());
     }
 
     /** A trial that has failed goes straight back. While its excess lasted, the other nodes would take that for strays. */

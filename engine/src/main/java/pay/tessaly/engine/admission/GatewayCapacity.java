@@ -123,6 +123,12 @@ public final class GatewayCapacity {
         return checkoutRefusals.areFarBelow(refusedShare, nowMs);
     }
 
+    /** The nodes time their {@link JointTrial joint trials} by it. */
+    public synchronized void setTimeOfDay(long wallMs, long nowMs) {
+        advance(nowMs);
+        limit.setTimeOfDay(wallMs);
+    }
+
     private void advance(long nowMs) {
         long elapsedMs = Math.max(0, nowMs - updatedMs);
         if (elapsedMs > 0) {
@@ -134,17 +140,17 @@ public final class GatewayCapacity {
             publish();
         }
         callTokens.refill(limit.perS(), elapsedMs);
-        shareTokens.refill(SHARE * limit.perS(), elapsedMs);
-        expiryTokens.refill(EXPIRY_SHARE * limit.perS(), elapsedMs);
+        shareTokens.refill(SHARE * limit.learnedPerS(), elapsedMs);
+        expiryTokens.refill(EXPIRY_SHARE * limit.learnedPerS(), elapsedMs);
         crowdTokens.refill(CROWDED_SHARE * crowdPerS, elapsedMs);
         pollTokens.refill(SHARE * limit.capacityPerS(), elapsedMs);
     }
 
     private void publish() {
-        limited = limit.isOn();
-        knownPerS = limited ? limit.perS() : limit.capacityPerS();
+        limited = Double.isFinite(limit.perS());
+        knownPerS = limit.isOn() ? limit.learnedPerS() : limit.capacityPerS();
         crowdPerS = Double.isFinite(knownPerS) ? knownPerS : bursts.perS();
-        strained = limited || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
+        strained = limit.isOn() || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
     }
 
     /**
@@ -205,14 +211,14 @@ public final class GatewayCapacity {
             return 0;
         }
         double spare = limit.isOn()
-                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(priority)) * limit.perS())
+                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(priority)) * limit.learnedPerS())
                 : Double.POSITIVE_INFINITY;
         if (goesByPace(priority)) {
             spare = Math.min(spare, backlog.window(priority, MAX_WAIT_S / 2));
         }
         int granted = Math.clamp((long) spare, 0, wanted);
         if (granted == 0 && priority == Priority.VOID && limit.isOn() && expiryTokens.hasToken()) {
-            granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.perS()));
+            granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.learnedPerS()));
             expiryTokens.take(granted);
         }
         backlog.reserve(priority, granted);
@@ -247,7 +253,7 @@ public final class GatewayCapacity {
             return null;
         }
         // Its own calls may take as long again, or a large order would never fit.
-        if (waitS(priority) > allowedS || calls / limit.perS() > 2 * allowedS) {
+        if (waitS(priority) > allowedS || calls / limit.learnedPerS() > 2 * allowedS) {
             return AT_RATE_LIMIT;
         }
         if (priority == Priority.CAPTURE
@@ -274,6 +280,6 @@ public final class GatewayCapacity {
                 priority.isTransfer() ? Priority.OPERATIONS : Priority.OPERATIONS.subList(0, priority.ordinal() + 1)) {
             calls += backlog.calls(ahead, queue.size(ahead));
         }
-        return calls / limit.perS();
+        return calls / limit.learnedPerS();
     }
 }

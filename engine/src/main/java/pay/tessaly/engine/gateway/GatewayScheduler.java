@@ -327,6 +327,7 @@ public final class GatewayScheduler {
 
     private void report() {
         reportDue = false;
+        capacity.setTimeOfDay(loop.wallMs(), loop.nowMs());
         capacity.report(counts, loop.nowMs());
         counts = new CallCounts();
     }

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes with more to send than the gateway takes, at sizes that the simulation can't reach. As in the product, a
@@ -99,14 +98,12 @@ class AdaptiveRateLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "small-gateway-stays-refused", withExceptions = AssertionError.class)
     void theRateFollowsASmallCapacityThoughNothingComesBack() {
         refusedComeBack = false;
         atASmallGatewayNodesSeldomTakeEachOthersExcessForStrays(3, 100, 0.1);
     }
 
     @Test
-    @ExpectedToFail(value = "small-gateway-stays-refused", withExceptions = AssertionError.class)
     void twelveNodesShareASmallGateway() {
         atASmallGatewayNodesSeldomTakeEachOthersExcessForStrays(12, 100, 0.2);
     }
