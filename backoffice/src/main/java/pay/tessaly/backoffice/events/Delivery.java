@@ -33,7 +33,7 @@ import pay.tessaly.http.Request;
 public final class Delivery {
     private static final int PAGE_EVENTS = 32;
     private static final int GONE = 410;
-    private static final long TIMEOUT_MS = 15_000;
+    static final long TIMEOUT_MS = 15_000;
     private static final int MAX_TIMED = 256;
 
     /** @param problem why the last attempt failed, or empty */

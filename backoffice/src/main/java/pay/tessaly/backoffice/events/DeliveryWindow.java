@@ -1,7 +1,9 @@
 package pay.tessaly.backoffice.events;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.Response;
@@ -27,13 +29,19 @@ final class DeliveryWindow {
     /** Between first tries beside those that hang, and between retries whose status may yet be about the event. */
     private static final long GAP_MS = 100;
 
+    /** An answer that takes this long shows a queue that will soon outlast the timeout. */
+    private static final long SLOW_MS = Delivery.TIMEOUT_MS / 2;
+
     private final Loop loop;
     private final IntSupplier shards;
 
-    /** The numbers of the requests in flight. Retries have room of their own, so those that hang take none from new events. */
-    private final NavigableSet<Long> firstTries = new TreeSet<>();
+    /** When each request in flight was sent, by its number. Retries have room of their own, so those that hang take none from new events. */
+    private final NavigableMap<Long, Long> firstTries = new TreeMap<>();
 
-    private final NavigableSet<Long> retries = new TreeSet<>();
+    private final NavigableMap<Long, Long> retries = new TreeMap<>();
+    /** How far retries may run ahead. A receiver whose queue outlasts the timeout handles each request in vain. */
+    private double retriesAhead = MAX_AHEAD;
+
     private long sent;
     private long lastSentMs;
     private long newestAnswered;
@@ -53,7 +61,7 @@ final class DeliveryWindow {
 
     /** While the receiver seems down, it gets one retry at a time. First tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
-        NavigableSet<Long> inFlight = inFlight(isRetry);
+        NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
         if (loop.nowMs() < pausedUntilMs
                 || (isRetry && !takesRetries())
@@ -62,7 +70,7 @@ final class DeliveryWindow {
         }
         boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
                 ? inFlight.isEmpty()
-                : inFlight.tailSet(newestAnswered).size() < ahead;
+                : inFlight.tailMap(newestAnswered).size() < (isRetry ? Math.min(ahead, retriesAhead) : ahead);
         return keepsUp || (!isRetry && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
@@ -70,25 +78,26 @@ final class DeliveryWindow {
         return loop.nowMs() >= retriesPausedUntilMs;
     }
 
-    private NavigableSet<Long> inFlight(boolean isRetry) {
+    private NavigableMap<Long, Long> inFlight(boolean isRetry) {
         return isRetry ? retries : firstTries;
     }
 
     /** Returns the request's number. */
     long enter(boolean isRetry) {
         lastSentMs = loop.nowMs();
-        inFlight(isRetry).add(++sent);
+        inFlight(isRetry).put(++sent, lastSentMs);
         return sent;
     }
 
     void leave(long number, Response response, boolean wasRetry) {
         int status = response.status();
-        inFlight(wasRetry).remove(number);
+        long tookMs = loop.nowMs() - requireNonNull(inFlight(wasRetry).remove(number));
         boolean overtaken = status == 0 && newestAnswered > number;
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
             failuresInARow = 0;
             pauses = 0;
+            retriesAhead = Math.clamp(retriesAhead + (tookMs < SLOW_MS ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
             retriesPausedUntilMs = Long.MIN_VALUE;
         } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN) {
             slowDown(response, wasRetry);
@@ -101,6 +110,7 @@ final class DeliveryWindow {
 
     private void slowDown(Response response, boolean wasRetry) {
         int status = response.status();
+        retriesAhead = status == 0 ? 1 : retriesAhead;
         boolean takesNothing = response.equals(Response.NOT_SENT) || status == 429;
         boolean isUnavailable = takesNothing || status == 0 || (status >= 502 && status <= 504);
         if (takesRetries() && isUnavailable) {

@@ -1,0 +1,51 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+
+/** A webhook's receiver works through its queue at ten a second, whether or not the sender still waits. */
+class SlowReceiverTest {
+    private static final long TIMEOUT_MS = 15_000;
+    private static final String ORDER = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 900}]}""";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(12, 1));
+    private final Set<String> takenInTime = new HashSet<>();
+    private long freeAtMs;
+    private int sales;
+
+    @Test
+    void itCatchesUpWithABurstWhileSalesGoOn() {
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+        world.receiveWebhooks((request, respond) -> {
+            freeAtMs = Math.max(freeAtMs, time.nowMs()) + 100;
+            if (freeAtMs - time.nowMs() < TIMEOUT_MS) {
+                takenInTime.add(request.headers().get("webhook-id"));
+            }
+            time.afterMs(freeAtMs - time.nowMs(), () -> respond.accept(new Response(204, Headers.NONE, new byte[0])));
+        });
+        world.client().await("PUT", "/v1/webhooks/slow", "{\"url\": \"http://shop/slow\"}");
+        time.passMs(30_000);
+        sell(1000, 10);
+        sell(3600, 200);
+        time.passMs(2000);
+
+        assertThat(takenInTime).hasSize(sales);
+    }
+
+    private void sell(int count, long gapMs) {
+        for (int left = count; left > 0; left--) {
+            world.client().insist("PUT", "/v1/checkouts/c" + sales++, ORDER, _ -> {});
+            time.passMs(gapMs);
+        }
+    }
+}
