@@ -1,6 +1,7 @@
 package pay.tessaly.client;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -23,6 +24,16 @@ public record Retries(
                 && maxPause.isPositive())) {
             throw new IllegalArgumentException("the deadline, the timeout and the pauses must be positive");
         }
+        deadline = countable(deadline);
+        attemptTimeout = countable(attemptTimeout);
+        firstPause = countable(firstPause);
+        maxPause = countable(maxPause);
+    }
+
+    /** A caller may ask for "for ever". A few such times must still add up in nanoseconds. */
+    static Duration countable(Duration asked) {
+        Duration longest = ChronoUnit.DECADES.getDuration();
+        return asked.compareTo(longest) > 0 ? longest : asked;
     }
 
     public Retries withDeadline(Duration newDeadline) {

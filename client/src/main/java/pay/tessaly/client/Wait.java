@@ -14,6 +14,7 @@ public record Wait(Duration limit, boolean endsWhenAuthorized) {
         if (limit.isNegative()) {
             throw new IllegalArgumentException("a wait can't be negative");
         }
+        limit = Retries.countable(limit);
     }
 
     public static Wait untilFinal(Duration limit) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +61,14 @@ class TessalyTest {
                 {"shopper":"u-1","currency":"USD","payment_method":"tok_1",\
                 "legs":[{"seller":"s-1","amount":100,"fee":10,"tax":8}],"capture":"automatic","timeout_s":900}""");
         assertThat(nodes.seen.subList(0, 3)).extracting(Seen::port).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aCallMayWaitForEver() throws Exception {
+        Duration forever = ChronoUnit.FOREVER.getDuration();
+        start(QUICK.withDeadline(forever), checkout(202, "pending"), checkout(200, "completed"));
+
+        assertThat(create(Wait.untilFinal(forever)).status()).isEqualTo(Checkout.Status.COMPLETED);
     }
 
     @Test
