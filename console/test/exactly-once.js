@@ -190,6 +190,19 @@ export function exactlyOnceTests() {
     assert.equal(await payable("upgraded"), 700);
   });
 
+  test("an answer that arrives in a hidden tab doesn't count as seen", async () => {
+    await sell("hidden");
+    await visit("sellers/hidden");
+    await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true, configurable: true }));
+    await send("Pay out USD", "Pay out", "3");
+    await closed();
+    await page.reload();
+    await send("Pay out USD", "Pay out", "3");
+    await see("An earlier payout of $3.00 was made");
+    await press("Close");
+    assert.equal(await payable("hidden"), 700);
+  });
+
   test("an earlier refund that failed later is said to have", async () => {
     await sell("returned");
     await visit("checkouts/returned");

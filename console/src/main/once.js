@@ -177,7 +177,7 @@ export class Once {
         `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe, at any node`,
       );
     }
-    if (this.element.isConnected) {
+    if (this.element.isConnected && !document.hidden) {
       this.answered = this.#number;
       localStorage.setItem(this.#answeredItem(session.history), String(this.#number));
       this.#restored.forEach((number, history) => localStorage.setItem(this.#answeredItem(history), String(number)));

@@ -74,7 +74,10 @@ public final class KeyRoutes {
     }
 
     private static Problem nameTaken() {
-        return new Problem(409, "name_taken", "a key has or had this name; choose another");
+        return new Problem(
+                409,
+                "name_taken",
+                "a key has or had this name; choose another. If its secret never reached you, revoke it too");
     }
 
     private static void list(Exchange exchange) {
