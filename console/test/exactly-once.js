@@ -176,18 +176,37 @@ export function exactlyOnceTests() {
     const item = `tpay-doubt/${session.cluster}/payout/upgraded/USD`;
     await page.evaluate((name) => localStorage.setItem(name, '{"id": "payout-0a1b"}'), item);
     await visit("sellers/upgraded");
-    await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: undefined } }), {
-      times: 1,
-    });
+    await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: undefined } }));
     await page.reload();
     await send("Pay out USD", "Pay out", "3");
     await see("until every node runs 0.4");
+    await page.unroute("**/v1/session");
     await page.reload();
     await send("Pay out USD", "Pay out", "3");
     await see("An earlier payout of $3.00 was made");
     await see("Nothing was sent");
     await press("Close");
     assert.equal(await payable("upgraded"), 700);
+  });
+
+  test("a tab or a dialog that stays open across a restore shows the lost history's payouts", async () => {
+    await sell("outlasted");
+    const session = await api("GET", "/v1/session");
+    await api("PUT", `/v1/sellers/outlasted/payouts/console-${session.history}-2?wait=60`, {
+      currency: "USD",
+      amount: 300,
+    });
+    await visit("sellers/outlasted");
+    await press("Pay out USD");
+    await page.getByLabel("Amount in USD").fill("3");
+    await sleep(1000);
+    await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: "0a1b2c3d" } }));
+    await press("Pay out");
+    await see("An earlier payout of $3.00 was made");
+    await see("Nothing was sent");
+    await press("Close");
+    await page.unroute("**/v1/session");
+    assert.equal(await payable("outlasted"), 700);
   });
 
   test("an answer that arrives in a hidden tab doesn't count as seen", async () => {

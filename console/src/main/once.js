@@ -4,7 +4,7 @@
 // on its way has the id that the next try gets, in any browser. One that has arrived is shown before another is made.
 
 /** @import { Transfer } from "./types.js" */
-import { Problem, call, get, session } from "./api.js";
+import { Problem, call, get, session, signIn } from "./api.js";
 import { h } from "./dom.js";
 import { time } from "./format.js";
 import { notice } from "./parts.js";
@@ -29,7 +29,10 @@ export class Once {
 
   /** @type {HTMLInputElement | undefined} There if the user must say that they mean one more. */
   #another;
+  /** @type {string | undefined} The one that the number is of. */
+  #history;
   #number = 0;
+  #answered = 0;
   #wasSent = false;
   /** @type {string[]} */
   #oldItems = [];
@@ -49,9 +52,19 @@ export class Once {
     this.noun = noun;
     this.list = list;
     this.describe = describe;
-    // What is answered while this dialog is open, in another, is news to this one.
-    this.answered = this.#answeredIn(session.history);
+    this.#follow();
     this.ready = this.#catchUp().catch(() => {});
+  }
+
+  /** What is answered while this dialog is open, in another, is news to this one. */
+  #follow() {
+    [this.#history, this.#answered] = [session.history, this.#answeredIn(session.history)];
+  }
+
+  /** A tab can outlast its cluster, and reach the restored one at the same address. */
+  async #isOfLostHistory() {
+    await signIn();
+    return session.history !== this.#history;
   }
 
   /** @param {string | undefined} history */
@@ -61,7 +74,7 @@ export class Once {
   #answeredIn = (history) => Number(localStorage.getItem(this.#answeredItem(history)));
 
   /** A restore forgets some numbers that the gateway has seen, so each history has its own. @param {number} number */
-  #pathOf = (number) => `${this.list}/console-${session.history}-${number}`;
+  #pathOf = (number) => `${this.list}/console-${this.#history}-${number}`;
 
   /** @param {number} number */
   #find = (number) => this.#read(this.#pathOf(number));
@@ -84,11 +97,11 @@ export class Once {
   /** Their numbers may have gaps, and the cluster doesn't know every history that it has lost, so the list is read. */
   async #unansweredBeforeRestore() {
     /** @type {T[]} */
-    const newest = this.isListed && session.history ? (await get(`${this.list}?limit=100`))[`${this.noun}s`] : [];
+    const newest = this.isListed && this.#history ? (await get(`${this.list}?limit=100`))[`${this.noun}s`] : [];
     const unanswered = newest.flatMap((saved) => {
       const [, history, number] = NUMBERED.exec(saved.id) ?? [];
       const isNews = Number(number) > this.#answeredIn(history) || saved.status === "pending";
-      return history && history !== session.history && isNews ? [{ saved, history, number: Number(number) }] : [];
+      return history && history !== this.#history && isNews ? [{ saved, history, number: Number(number) }] : [];
     });
     for (const { history, number } of unanswered) {
       this.#restored.set(history, Math.max(number, this.#restored.get(history) ?? this.#answeredIn(history)));
@@ -110,12 +123,15 @@ export class Once {
 
   /** Takes the next free number, and shows the requests that are pending or whose answers this browser hasn't shown. */
   async #catchUp() {
+    if (await this.#isOfLostHistory()) {
+      this.#follow();
+    }
     const last = await this.#lastUsed();
     /** @type {T[]} */
     const shown = [...(await this.#leftInDoubtByRelease03()), ...(await this.#unansweredBeforeRestore())];
     for (let number = last; number > Math.max(0, last - MAX_SHOWN); number--) {
       const saved = await this.#find(number);
-      if (saved && (number > this.answered || saved.status === "pending")) {
+      if (saved && (number > this.#answered || saved.status === "pending")) {
         shown.push(saved);
       }
     }
@@ -142,14 +158,14 @@ export class Once {
 
   /** @type {(body: object, query?: string) => Promise<T>} */
   async send(body, query = "") {
-    if (!session.history) {
-      throw new Error(`a ${this.noun} could be made twice from here until every node runs 0.4; use the command tpay`);
-    }
     await this.ready;
-    if (this.#number === 0) {
+    if (this.#number === 0 || (!this.#wasSent && (await this.#isOfLostHistory()))) {
       await this.#catchUp();
     } else if (!this.#wasSent && (await this.#find(this.#number))) {
       return this.#refuseAfterOther();
+    }
+    if (!this.#history) {
+      throw new Error(`a ${this.noun} could be made twice from here until every node runs 0.4; use the command tpay`);
     }
     if (!this.element.isConnected) {
       throw new Error("the dialog was closed before anything was sent");
@@ -178,8 +194,8 @@ export class Once {
       );
     }
     if (this.element.isConnected && !document.hidden) {
-      this.answered = this.#number;
-      localStorage.setItem(this.#answeredItem(session.history), String(this.#number));
+      this.#answered = this.#number;
+      localStorage.setItem(this.#answeredItem(this.#history), String(this.#number));
       this.#restored.forEach((number, history) => localStorage.setItem(this.#answeredItem(history), String(number)));
       this.#oldItems.forEach((item) => localStorage.removeItem(item));
     }
