@@ -6,9 +6,9 @@
 
 **Cause.** Refunds and payouts aren't failed by books that a restore has put back, but remittances were.
 
-**Fix.** Until `recover --finish`, a remittance for which too little tax is held gets 503, and nothing is saved. The manual repeats them after the checkouts and before the refunds, which give tax back.
-Posting it whatever the balance was the other idea, but the gateway has no record of remittances, so one that had failed would be posted too. Checking the balance before the write would let two that race save a failure.
+**Fix.** Until the resume a remittance is posted whatever tax is held, and the manual has only posted ones repeated. From then until `recover --finish`, one for which too little is held gets 503, and nothing is saved.
+Our first fix gave that 503 from the start, and had remittances repeated after the sales. It [posted one that had failed](restore-posts-a-failed-remittance.md), and could keep one waiting whose tax a later failure had taken back.
 
-**Cost.** A new command at level 3. Until the finish, a remittance that really is too large gets 503 in place of `exceeds_held`.
+**Cost.** A new command at level 3. Until the resume nothing checks a remittance's amount, and until the finish one that is too large gets 503 in place of `exceeds_held`.
 
-**Test.** `RepeatedFinanceTest.aRemittanceWaitsForTheSalesWhoseTaxItTook`.
+**Test.** In `RepeatedFinanceTest`: `aRemittanceIsPostedBeforeTheSalesWhoseTaxItTookAreBack` and `oneThatComesAfterTheResumeWaitsForThem`.

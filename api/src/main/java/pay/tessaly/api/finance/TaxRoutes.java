@@ -29,6 +29,8 @@ public final class TaxRoutes {
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
             new Route("GET", "/v1/tax-remittances", Access.READ, TaxRoutes::list));
 
+    private static final BigInteger MORE_THAN_ANY_TAX = BigInteger.TWO.pow(126);
+
     private TaxRoutes() {}
 
     private static void remit(Exchange exchange) {
@@ -36,17 +38,19 @@ public final class TaxRoutes {
         Fields body = exchange.body(Set.of("currency", "amount"));
         String currency = body.currency("currency");
         long amount = body.amount("amount");
-        // A restored cluster may still lack the tax that the lost one remitted, so there a failure isn't saved.
-        boolean mayFail = RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE;
-        if (!mayFail) {
+        RecoveryStage stage = RecoveryStage.of(exchange.placement());
+        if (stage != RecoveryStage.LIVE) {
             exchange.requireLevel(FeatureLevel.V0_4);
         }
         readCollected(exchange, currency, collected -> {
-            var asked = new FinanceCommand.Remit(id, currency, amount, exchange.keyName(), collected);
+            // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until the finish
+            // no failure is saved.
+            var asked = new FinanceCommand.Remit(
+                    id, currency, amount, exchange.keyName(), stage.hasResumed() ? collected : MORE_THAN_ANY_TAX);
             Ledgers.write(
                     exchange,
                     Ledgers.home(exchange),
-                    mayFail ? asked : new FinanceCommand.RemitIfHeld(asked),
+                    stage == RecoveryStage.LIVE ? asked : new FinanceCommand.RemitIfHeld(asked),
                     answer -> answer(exchange, answer));
         });
     }

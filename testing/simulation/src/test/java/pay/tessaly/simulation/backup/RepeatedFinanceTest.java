@@ -20,19 +20,22 @@ class RepeatedFinanceTest {
     private final Shop shop = new Shop();
 
     @Test
-    void aRemittanceWaitsForTheSalesWhoseTaxItTook() {
-        shop.backUp();
-        shop.call("PUT", "/v1/checkouts/c?wait=5", TAXED);
+    void aRemittanceIsPostedBeforeTheSalesWhoseTaxItTookAreBack() {
+        remitAndLose();
+
         assertThat(remit().text("status")).isEqualTo("posted");
-        shop.restoreAndPromote();
+    }
+
+    @Test
+    void oneThatComesAfterTheResumeWaitsForThem() {
+        remitAndLose();
+        resume();
 
         List<Reply> early = new ArrayList<>();
         shop.world.client().call("PUT", REMITTANCE, TERMS, early::add);
         shop.world.time().passMs(2000);
         assertThat(early).map(Reply::status).containsExactly(503);
-        shop.call("PUT", "/v1/checkouts/c", TAXED);
-        shop.steps.await("caught_up");
-
+        shop.call("PUT", "/v1/checkouts/c?wait=9", TAXED);
         assertThat(remit().text("status")).isEqualTo("posted");
     }
 
@@ -51,6 +54,13 @@ class RepeatedFinanceTest {
         resume();
 
         assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    private void remitAndLose() {
+        shop.backUp();
+        shop.call("PUT", "/v1/checkouts/c?wait=5", TAXED);
+        assertThat(remit().text("status")).isEqualTo("posted");
+        shop.restore();
     }
 
     private void scheduleAndLose() {
