@@ -36,8 +36,8 @@ final class CardNumbers {
                     // Otherwise a year after three groups of four is a card's last group, and its expiry follows.
                     "(?<![0-9]{4}.[0-9]{4}.[0-9]{4}.)(19|20)[0-9]{2}[-/.][0-9]{1,2}[-/.][0-9]{1,2}(T[0-9:.]+Z?)?",
                     // After any other digit than a lone 0, the point may as well end an item's number or an amount.
-                    "(?<![0-9]\\.)0\\.[0-9]{10,17}",
-                    "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{10,12}",
+                    "(?<![0-9]\\.)0\\.[0-9]{10,}",
+                    "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{5,12}",
                     "(?<=/)(?<!\\b[0-9]{2}/[0-9]{2}/)[0-9]{12,14}",
                     // An IBAN, and a parcel's number at the US Postal Service.
                     "(?<iban>[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?)",
