@@ -43,18 +43,21 @@ final class FeedPage implements Iterator<Row> {
     }
 
     /**
-     * The seq of the last row, if lines that are no rows follow it, and otherwise 0. They may be the rest of its last cell, or
+     * The seq of the last row, if the page ends in a line that is no whole row, and otherwise 0. That may be the rest of its last cell, or
      * an error in place of further rows.
      */
     static long seqBeforeLooseEnd(byte[] csv, long afterSeq) {
         long seq = afterSeq;
+        long seqBeforeLine = afterSeq;
         boolean isLoose = false;
         for (String line : new String(csv, UTF_8).lines().toList()) {
             Matcher row = ROW_START.matcher(line);
-            isLoose = !row.lookingAt() || Long.parseLong(row.group(1)) != seq + 1;
-            seq += isLoose ? 0 : 1;
+            boolean hasNextSeq = row.lookingAt() && Long.parseLong(row.group(1)) == seq + 1;
+            isLoose = !hasNextSeq || line.split(",", COLUMNS.size()).length < COLUMNS.size();
+            seqBeforeLine = seq;
+            seq += hasNextSeq ? 1 : 0;
         }
-        return isLoose ? seq : 0;
+        return isLoose ? seqBeforeLine : 0;
     }
 
     /** Whether it is a header and nothing else. */
@@ -144,8 +147,7 @@ final class FeedPage implements Iterator<Row> {
         String[] cells = start;
         while (hasNext()) {
             String[] line = take();
-            long number = FeedRows.wholeNumber(line[0]);
-            if (number == seq + 1 || (number > 0 && line.length >= columns)) {
+            if (isRow(line)) {
                 ahead = line;
                 break;
             }
@@ -160,6 +162,21 @@ final class FeedPage implements Iterator<Row> {
         return cells;
     }
 
+    /** The rest of a cell may begin with a number too, even with the next seq. */
+    private boolean isRow(String[] line) {
+        long number = FeedRows.wholeNumber(line[0]);
+        if (number != seq + 1) {
+            return number > 0 && line.length >= columns && FeedRows.wholeNumber(line[COLUMNS.indexOf("amount")]) > 0;
+        }
+        return line.length >= columns
+                || (seq < lastAskedSeq
+                        && nextRow().matcher(new String(csv, UTF_8)).results().count() < 2);
+    }
+
+    private Pattern nextRow() {
+        return Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
+    }
+
     private static boolean spansLines(String[] cells) {
         for (String cell : cells) {
             if (cell.indexOf('\n') >= 0) {
@@ -171,7 +188,7 @@ final class FeedPage implements Iterator<Row> {
 
     /** A quote that isn't closed takes the following rows into its cell. Returns whether that has happened. */
     private boolean resumeAtNextRow(String[] cells) {
-        Pattern nextRow = Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
+        Pattern nextRow = nextRow();
         if (!nextRow.matcher(String.join(",", cells)).find()) {
             return false;
         }

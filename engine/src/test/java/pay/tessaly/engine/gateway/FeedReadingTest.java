@@ -141,7 +141,15 @@ class FeedReadingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"January\n", "January", "12, High Street\n", "1, High Street\r\n7, Low Road"})
+    @ValueSource(
+            strings = {
+                "January\n",
+                "January",
+                "12, High Street\n",
+                "3, High Street\n",
+                "7, High Street, Flat 2, Soho, London, W1, England, UK\n",
+                "1, High Street\r\n7, Low Road"
+            })
     void aLineBreakInTheFeedsLastCellHoldsNoRowUp(String rest) {
         String rows = "1,a,chargeback,r,op,USD,9,t\n2,b,fee,,,USD,7,card fees\n" + rest;
         HttpGateway.Endpoint feed = (request, timeoutMs, then) -> answering(
@@ -158,6 +166,14 @@ class FeedReadingTest {
                         _ -> {});
 
         assertThat(ids).containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2, High Street", "7, High Street, Flat 2, Soho, London, W1, England, UK"})
+    void theRestOfACellIsNoRowThoughItBeginsWithANumber(String rest) {
+        assertThat(rowsOf("1,a,fee,,,USD,7,Acme\n" + rest + "\n2,b,chargeback,r,op,USD,9,t\n", 10))
+                .map(row -> row.movement().id())
+                .containsExactly("a", "b");
     }
 
     @Test
