@@ -6,12 +6,12 @@
 
 **Cause.** After eight failures in a row, a shard sent one request at a time. And retries shared their connections with new events, so enough events that hang took them all.
 
-**Fix.** Retries have a window of their own. Beside requests that hang, new events go on at ten a second, up to 128 in flight for a shard.
+**Fix.** Retries have a window of their own. Once a request has timed out, new events go on at ten a second, up to 128 in flight for a shard.
 We first kept the usual window of 32 for them, which left a run of 200 waiting for over a minute.
 
 **What stays open, and why no fix exists.** A receiver has 15 s to answer, so an event that hangs holds a connection for that long, and can't be told beforehand from a good one.
 With any limit on connections, a run of that many delays the next event. Without a limit, a stuck receiver would take every socket of the node, and stop payments.
-So more than 128 first tries that hang on one shard within 15 s still delay the next.
+So 32 first tries in a row that hang on one shard still delay the next by up to 15 s, and each further 128 by as much again.
 
 **Cost.** A receiver that hangs on everything gets up to 129 connections from each shard, where it got one.
 

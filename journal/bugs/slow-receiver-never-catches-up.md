@@ -11,4 +11,4 @@ We first let it grow until the next timeout. That still never caught up, since e
 
 **Cost.** A receiver whose every answer takes over 7.5 s gets its retries one at a time from each shard.
 
-**Test.** `SlowReceiverTest`.
+**Test.** `SlowReceiverTest.itCatchesUpWithABurstWhileSalesGoOn`.

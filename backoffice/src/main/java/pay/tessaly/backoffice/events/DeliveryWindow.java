@@ -59,7 +59,7 @@ final class DeliveryWindow {
         return hasRoom(false) || hasRoom(true);
     }
 
-    /** While the receiver seems down, it gets one retry at a time. First tries go on slowly beside requests that hang. */
+    /** While the receiver seems down, it gets one retry at a time. After a failure, first tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
         NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
@@ -71,7 +71,7 @@ final class DeliveryWindow {
         boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
                 ? inFlight.isEmpty()
                 : inFlight.tailMap(newestAnswered).size() < (isRetry ? Math.min(ahead, retriesAhead) : ahead);
-        return keepsUp || (!isRetry && loop.nowMs() >= lastSentMs + GAP_MS);
+        return keepsUp || (!isRetry && failuresInARow > 0 && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
     private boolean takesRetries() {

@@ -9,7 +9,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 
-/** A webhook's receiver works through its queue at ten a second, whether or not the sender still waits. */
+/** A webhook's receiver works through its queue one request at a time, whether or not the sender still waits. */
 class SlowReceiverTest {
     private static final long TIMEOUT_MS = 15_000;
     private static final String ORDER = """
@@ -20,26 +20,42 @@ class SlowReceiverTest {
             new World(time, Shape.small(time).withNodes(3, 0).withShards(12, 1));
     private final Set<String> takenInTime = new HashSet<>();
     private long freeAtMs;
+    private int requests;
     private int sales;
 
     @Test
     void itCatchesUpWithABurstWhileSalesGoOn() {
+        receiveEvery(100);
+        sell(1000, 10);
+        sell(3600, 200);
+        time.passMs(2000);
+
+        assertThat(takenInTime).hasSize(sales);
+    }
+
+    @Test
+    void oneThatAnswersEveryWindowInTimeGetsNoRepeats() {
+        receiveEvery(25);
+        sell(2000, 5);
+        time.passMs(120_000);
+
+        assertThat(takenInTime).hasSize(sales).hasSize(requests);
+    }
+
+    private void receiveEvery(long workMs) {
         world.found();
         world.gateway().setWeather(Weather.INSTANT);
         world.receiveWebhooks((request, respond) -> {
-            freeAtMs = Math.max(freeAtMs, time.nowMs()) + 100;
+            requests++;
+            freeAtMs = Math.max(freeAtMs, time.nowMs()) + workMs;
             if (freeAtMs - time.nowMs() < TIMEOUT_MS) {
                 takenInTime.add(request.headers().get("webhook-id"));
             }
             time.afterMs(freeAtMs - time.nowMs(), () -> respond.accept(new Response(204, Headers.NONE, new byte[0])));
         });
         world.client().await("PUT", "/v1/webhooks/slow", "{\"url\": \"http://shop/slow\"}");
+        // A new cluster still moves its leaders, and a new leader sends some events again.
         time.passMs(30_000);
-        sell(1000, 10);
-        sell(3600, 200);
-        time.passMs(2000);
-
-        assertThat(takenInTime).hasSize(sales);
     }
 
     private void sell(int count, long gapMs) {
