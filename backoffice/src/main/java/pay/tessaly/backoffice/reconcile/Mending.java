@@ -31,6 +31,7 @@ final class Mending {
     private final References references;
     private final Consumer<ReconcileCommand> propose;
 
+    private @Nullable PartedBreaks parted;
     private @Nullable ConversionCheck check;
     private @Nullable Iterator<Correction> corrections;
     /** The legs that get a chargeback which the upgrade had dropped, each as its checkout and seller. */
@@ -53,6 +54,12 @@ final class Mending {
                 || !(state.books() instanceof CheckoutBooks books)
                 || books.ownership().isFilling()) {
             return false;
+        }
+        if (parted == null) {
+            parted = new PartedBreaks(archive, books.shard());
+        }
+        if (!parted.read(RECORDS_PER_TURN, resolved -> propose.accept(new ReconcileCommand.PostAgain(resolved)))) {
+            return true;
         }
         if (check == null) {
             check = new ConversionCheck(archive, books.shard());

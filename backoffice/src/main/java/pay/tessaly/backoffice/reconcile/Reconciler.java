@@ -271,7 +271,10 @@ final class Reconciler implements StateMachineExtension.Duty {
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
-            case ReconcileCommand.Correct _, ReconcileCommand.Mended _, ReconcileCommand.StartSeries _ ->
+            case ReconcileCommand.Correct _,
+                    ReconcileCommand.PostAgain _,
+                    ReconcileCommand.Mended _,
+                    ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;
         };

@@ -3,18 +3,26 @@ package pay.tessaly.backoffice.reconcile;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.split.HandoverPart;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.CheckoutBooks;
@@ -38,10 +46,7 @@ class MendingTest {
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "WRITE_OFF", "SELLER"})
     void aChargebackThatIsAddedAgainGetsItsWinHoweverItsBreakWasResolved(Break.Resolution how) {
-        List<Order.Leg> legs = List.of(new Order.Leg("a", Split.whole(1000)));
-        apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, false, legs)));
-        succeed(new OperationRef(OperationRef.Kind.AUTHORIZATION, "c", "", 1));
-        succeed(CAPTURE);
+        sell("c");
         apply(new CheckoutCommand.AskRefund("c", "r", "a", 900));
         succeed(new OperationRef(OperationRef.Kind.REFUND, "c", "r", 1));
         tell("cb1", Movement.Type.CHARGEBACK);
@@ -59,15 +64,71 @@ class MendingTest {
         }
 
         upgrade(FeatureLevel.V0_4);
-        Mending mending = new Mending(archive, state, REFERENCES, command -> state.apply(command, 1));
-        for (boolean more = true; more; ) {
-            more = mending.work();
-        }
+        mend(command -> state.apply(command, 1));
 
         Checkout checkout = (Checkout) requireNonNull(shard.find("c"));
         assertThat(checkout.returns().leg(0).refunded()).isEqualTo(900);
         assertThat(checkout.returns().leg(0).chargedBack()).isZero();
         assertThat(state.lateFacts(0, 10)).hasSize(4);
+    }
+
+    /** The chargeback of the order that stays gets the break of the one that goes, whose write-off is the next record. */
+    @ParameterizedTest
+    @CsvSource({"true, -400", "false, 0"})
+    void aWriteOffThatAnotherOrderTookBackAfterASplitIsPostedAgain(boolean winsAfterSplit, long writtenOff) {
+        List<String> ids = IntStream.range(0, 20).mapToObj(each -> "c" + each).toList();
+        String goes = ids.stream()
+                .filter(HashSlice.WHOLE.given()::contains)
+                .findFirst()
+                .orElseThrow();
+        String stays = ids.stream()
+                .filter(HashSlice.WHOLE.kept()::contains)
+                .findFirst()
+                .orElseThrow();
+        OperationRef first = sell(goes);
+        OperationRef second = sell(stays);
+        apply(new CheckoutCommand.AskRefund(goes, "r", "a", 900));
+        succeed(new OperationRef(OperationRef.Kind.REFUND, goes, "r", 1));
+        tell("cb1", Movement.Type.CHARGEBACK, first);
+        tell("cb2", Movement.Type.CHARGEBACK, second);
+        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.WRITE_OFF, "n"), 1);
+        upgrade(FeatureLevel.V0_3);
+        if (!winsAfterSplit) {
+            // The child then gets the break as it is afterwards, and mends it by itself.
+            tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
+        }
+        shard.ownership().halve(2);
+        HandoverPart.appendAll(archive, 2, new byte[1]);
+        tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
+
+        upgrade(FeatureLevel.V0_4);
+        mend(command -> {
+            state.apply(command, 1);
+            state.apply(ReconcileCommand.read(new Decoder(command.toBytes())), 1);
+        });
+
+        List<Entry> posted = new ArrayList<>();
+        shard.outbox().holds(entry -> !posted.add(entry));
+        assertThat(posted.stream()
+                        .mapToLong(entry -> entry.changeOf(Account.WRITE_OFFS))
+                        .sum())
+                .isEqualTo(writtenOff);
+    }
+
+    private OperationRef sell(String id) {
+        List<Order.Leg> legs = List.of(new Order.Leg("a", Split.whole(1000)));
+        apply(new CheckoutCommand.Submit(id, new Order("u", "USD", "tok", 900, false, legs)));
+        succeed(new OperationRef(OperationRef.Kind.AUTHORIZATION, id, "", 1));
+        var capture = new OperationRef(OperationRef.Kind.CAPTURE, id, "a", 1);
+        succeed(capture);
+        return capture;
+    }
+
+    private void mend(Consumer<ReconcileCommand> propose) {
+        Mending mending = new Mending(archive, state, REFERENCES, propose);
+        for (boolean more = true; more; ) {
+            more = mending.work();
+        }
     }
 
     private void apply(Encodable command) {
@@ -82,8 +143,12 @@ class MendingTest {
     }
 
     private Movement tell(String id, Movement.Type type) {
+        return tell(id, type, CAPTURE);
+    }
+
+    private Movement tell(String id, Movement.Type type, OperationRef capture) {
         Movement fact = new Movement(id, type, "USD", 500, "CAPTURE");
-        state.apply(new ReconcileCommand.TakeBack(fact, CAPTURE), 1);
+        state.apply(new ReconcileCommand.TakeBack(fact, capture), 1);
         return fact;
     }
 

@@ -10,10 +10,10 @@ import pay.tessaly.money.saga.Stored;
  * One record of what a parent had in memory for its child at the split. That goes into the parent's history, so it
  * reaches every replica, copy and backup, and the child can fetch it at any later time.
  */
-record HandoverPart(int child, boolean isLast, Decoder bytes) {
+public record HandoverPart(int child, boolean isLast, Decoder bytes) {
     private static final int MAX_BYTES = 16 << 10;
 
-    static void appendAll(Archive archive, int child, byte[] handover) {
+    public static void appendAll(Archive archive, int child, byte[] handover) {
         for (int from = 0; from < handover.length; from += MAX_BYTES) {
             byte[] part = Arrays.copyOfRange(handover, from, Math.min(handover.length, from + MAX_BYTES));
             boolean isLast = from + part.length == handover.length;
@@ -36,7 +36,7 @@ record HandoverPart(int child, boolean isLast, Decoder bytes) {
         return new Decoder(whole.toBytes());
     }
 
-    static HandoverPart read(Archive.Item item) {
+    public static HandoverPart read(Archive.Item item) {
         Decoder in = item.value().fork();
         return new HandoverPart(in.count(), in.flag(), in.nested());
     }

@@ -172,6 +172,15 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 nowMs);
     }
 
+    /** Posts this version's resolution once more, however often it is asked to. */
+    void postAgain(Break resolved, long nowMs) {
+        String done = "!posted-again:" + resolved.number() + ':' + resolved.version();
+        if (archive.find(done) == null) {
+            archive.append(Stored.BREAK_INDEX, done, out -> out.number(resolved.number()));
+            moveFromSuspense(resolved, 1, nowMs);
+        }
+    }
+
     private static Difference differenceOf(Clawbacks.Excess excess) {
         Clawbacks.Fact cause = excess.cause();
         return new Difference(

@@ -54,7 +54,7 @@ public record Difference(
     }
 
     /** Whether it is a leg's excess. */
-    boolean isOfLeg() {
+    public boolean isOfLeg() {
         return cause == Cause.OVER_REFUNDED || cause == Cause.UNDER_REFUNDED;
     }
 

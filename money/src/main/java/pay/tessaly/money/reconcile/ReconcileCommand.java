@@ -58,6 +58,9 @@ public sealed interface ReconcileCommand extends Encodable {
     /** Since V0_4, and only from a checkout shard's leader. */
     record Correct(Correction correction) implements ReconcileCommand {}
 
+    /** This version's resolution was taken back in the shard's copy of another's break. Since V0_4, and only from the leader. */
+    record PostAgain(Break resolved) implements ReconcileCommand {}
+
     /** The leader has proposed all that mends the bookings of earlier releases. Since V0_4. */
     record Mended() implements ReconcileCommand {}
 
@@ -92,6 +95,7 @@ public sealed interface ReconcileCommand extends Encodable {
             }
             case Correct(Correction correction) -> correction.write(out.number(30));
             case StartSeries(int series) -> out.number(81).number(series);
+            case PostAgain(Break resolved) -> resolved.write(out.number(33));
             case Mended() -> out.number(31);
             case BookRow(Movement row, int gateway) ->
                 row.write(gateway == 0 ? out.number(3) : out.number(32).number(gateway));
@@ -145,6 +149,7 @@ public sealed interface ReconcileCommand extends Encodable {
                 int gateway = in.count();
                 yield new BookRow(Movement.read(in), gateway);
             }
+            case 33 -> new PostAgain(Break.read(in));
             case 31 -> new Mended();
             case 81 -> new StartSeries(in.count());
             case 80 ->

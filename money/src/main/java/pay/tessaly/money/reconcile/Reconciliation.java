@@ -86,6 +86,10 @@ public final class Reconciliation implements Encodable {
                 breaks.startSeries(series);
                 yield Verdict.OK;
             }
+            case ReconcileCommand.PostAgain(Break resolved) -> {
+                breaks.postAgain(resolved, nowMs);
+                yield Verdict.OK;
+            }
             case ReconcileCommand.Mended() -> {
                 needsMending = false;
                 yield Verdict.OK;

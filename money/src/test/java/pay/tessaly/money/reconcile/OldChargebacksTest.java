@@ -48,14 +48,14 @@ class OldChargebacksTest {
         IntStream.range(0, 600).forEach(seed -> {
             History old = new History(seed, FeatureLevel.V0_2);
             old.shop.upgrade(FeatureLevel.V0_3);
-            old.wins.stream().filter(_ -> old.random.nextBoolean()).limit(1).forEach(old.shop::reconcile);
+            old.wins.stream().filter(_ -> old.random.nextBoolean()).forEach(old.shop::reconcile);
             old.upgradeAndMend();
 
             old.winAndRefundAll(seed);
         });
     }
 
-    /** Release 0.3 keeps a leg's fee and tax within bounds when a refund comes back, which can correct them already. Only one leg changes. */
+    /** Release 0.3 keeps a leg's fee and tax within bounds when a refund comes back, which can correct them already. */
     @Test
     void whatRelease03CorrectedByItselfIsNotCorrectedAgain() {
         IntStream.range(0, 1500).forEach(seed -> {
@@ -67,7 +67,7 @@ class OldChargebacksTest {
                     old.atGateway += amount;
                 }
             });
-            old.wins.stream().filter(win -> win.parent().part().equals("a")).forEach(old.shop::reconcile);
+            old.wins.forEach(old.shop::reconcile);
             old.refund("more", "a", 1 + old.random.nextInt(900));
             old.upgradeAndMend();
 
@@ -91,7 +91,7 @@ class OldChargebacksTest {
     @Test
     void aSharedBreakIsMendedWheneverItsLegsChange() {
         IntStream.range(0, 2000).forEach(seed -> {
-            History old = new History(seed, FeatureLevel.V0_2, Split.whole(1100));
+            History old = new History(seed, FeatureLevel.V0_2, new Split(1100, 97, 61));
             old.shop.upgrade(FeatureLevel.V0_3);
             old.goOn();
             old.shop.upgrade(FeatureLevel.LATEST);
