@@ -83,7 +83,7 @@ public final class DeadPeer implements Scenario {
         dead.cutPower();
         long diedMs = time.nowMs();
         time.passMs(time.between(1, 10_000));
-        OutageSteps.stopBesideDead(world, restarted, diedMs + OutageSteps.OUT_AFTER_DEATH_MS);
+        OutageSteps.stopBy(world, restarted, diedMs + OutageSteps.OUT_AFTER_DEATH_MS);
         restarted.start();
         expectService("planned stops");
     }

@@ -3,7 +3,6 @@ package pay.tessaly.simulation.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import pay.tessaly.cluster.Node;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -116,9 +115,7 @@ public final class OneFailing implements Scenario {
     }
 
     private void stop() {
-        Node stopping = failing.node();
-        time.passUntil(stopping::leave, OutageSteps.OUT_AFTER_DEATH_MS);
-        failing.kill();
+        OutageSteps.stopBy(world, failing, time.nowMs() + OutageSteps.OUT_AFTER_DEATH_MS);
     }
 
     /** A lease from before the fault has run out after a second. */

@@ -26,10 +26,10 @@ final class OutageSteps {
         time.any(List.of(outages)).run();
     }
 
-    /** Asks a node to stop, and ends it once it is ready to, which must be by the time that the dead are to be out. */
-    static void stopBesideDead(World world, Machine machine, long outAtMs) {
+    /** Asks a node to stop, and ends it once it is ready to, which must be by the deadline, or as soon as a stop beside healthy peers. */
+    static void stopBy(World world, Machine machine, long deadlineMs) {
         Node stopping = machine.node();
-        long limitMs = Math.max(STOPPING_MS, outAtMs - world.time().nowMs());
+        long limitMs = Math.max(STOPPING_MS, deadlineMs - world.time().nowMs());
         Violation.unless(world.time().passUntil(stopping::leave, limitMs), "the node wasn't ready to stop: %s", world);
         machine.kill();
     }

@@ -138,7 +138,7 @@ public final class TwoLost implements Scenario {
         List.of(first, second).forEach(Machine::cutPower);
         long diedMs = time.nowMs();
         expectService("pairs that crashed");
-        OutageSteps.stopBesideDead(world, third, diedMs + OutageSteps.BOTH_OUT_AFTER_DEATH_MS);
+        OutageSteps.stopBy(world, third, diedMs + OutageSteps.BOTH_OUT_AFTER_DEATH_MS);
         third.start();
         expectService("planned stops beside two dead nodes");
     }
