@@ -30,8 +30,8 @@ summary says how far each log went. A replica that is short of that counts as da
 
 [Five replicas](five-replicas.md) repair in the same way, from any peer, and bear two logs that were cut short.
 
-Entries behind a shard's hole were dropped at first, so a shard could halt though every entry survived twice. Halted replicas
-now [splice them](bugs/damaged-logs-halt-needlessly.md).
+Entries behind a shard's hole are dropped, not spliced with a peer's. With holes in the same shard on all three nodes, every entry
+may survive twice and the shard still halts. The files are kept.
 
 ## After damage in the middle of an apply
 

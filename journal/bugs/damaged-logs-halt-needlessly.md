@@ -1,16 +1,21 @@
 # damaged-logs-halt-needlessly
 
-**Found by** a model's reading of this project's manual and journal.
+**Found by** a model's reading of this project's manual and journal. **Open.**
 
-**How it showed.** The logs of most of a shard's replicas have holes, in different places. Every entry survives somewhere, yet the shard halts. Nothing is lost in silence, and the damaged files are kept.
+**How it shows.** The logs of most of a shard's replicas have holes, in different places. Every entry survives somewhere, yet the shard halts. Nothing is lost in silence, and the damaged files are kept.
 
-**Cause.** A replica kept its log only up to its first hole, and [dropped what was behind it](../repair.md). No one log then reached as far as the others had.
+**Cause.** A replica keeps its log only up to its first hole, and [drops what is behind it](../repair.md). No one log then reaches as far as the others did.
 
-**Fix.** Recovery keeps the entries behind a hole in memory, each under the position of the one before. A halted replica appends whichever follows its own last, from its own disk or a peer's (`LogSplicer`).
-The halt ends by the old rule: some log must reach as far as the damaged ones did. So a chain into overwritten entries, which a hole can hide, ends nothing.
+**What was tried.** A fix was built in b69df715, and undone. Recovery kept the entries behind a hole, each under the position of the one before. A halted replica appended whichever followed its own last, from its own disk or a peer's.
+No state had to be copied, since the longest log lacks only entries that are behind a hole everywhere. Of the first 200 seeds of `damaged-logs`, 23 halted in place of 83, and 800 seeds lost nothing.
 
-The first design had a replica copy a peer's state with no leader, since a peer drops what it has applied. That isn't needed. The longest log lacks only entries that are behind a hole everywhere, and the others catch up from it as usual.
+A model-run test of real processes then found three bugs in it within the hour:
 
-**Cost.** Two more messages between replicas, from the level of 0.4 on. A log is mended at 10 MB a second. A checkpoint that a halted replica saves leaves those entries out, so after a further restart they are only in the files that were kept.
+- [A stale replica led, and confirmed checkouts were lost.](mended-log-lets-stale-replica-lead.md)
+- [The mended replica was out, and nobody could lead.](mended-replica-is-out-and-none-leads.md)
+- [The mending followed a dead branch.](mending-follows-dead-branch-and-halts.md)
 
-**Test.** `LostLogTest`, and `damaged-logs` with the planted `any-splice-covers`. Of that suite's first 200 seeds, 83 halted before and 23 do now.
+Our argument was that a mended log is still a start of some leader's. That was true, and too little: the restart rule and the quorum marks also assume that no log grows without a leader. A halt that is promised is better than that protocol.
+Another attempt needs a suite with five replicas, absences and overwritten entries beside the holes. `damaged-logs` has only three replicas, and stages neither of the others.
+
+**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The damaged replica heard of the mended log, and stopped calling itself damaged. The others believed it, but still had the mended replica's report from before, and took their floors from that. Until then no log had grown without a leader.
 
-**Fix.** A replica whose log is short says how far it once went. Each peer counts it as damaged until that peer itself knows of a log that goes as far.
+**Fix.** At first a replica whose log was short said how far it once went, and each peer counted it as damaged until it knew of a log that went as far. That closed this case. After two more bugs the mending was undone, and that with it.
 
-**Cost.** One more message between replicas, from the level of 0.4 on.
+**Cost.** The shard halts, as it did before.
 
-**Test.** `RestartRuleTest.aShortLogCountsAsDamagedUntilItsCoverIsHeardOfHere`.
+**Test.** None of its own, since the code is gone. `LostLogTest` and `damaged-logs` have the halt.

@@ -22,7 +22,7 @@ final class Halt {
     private long reports;
     private long sinceMs;
     private boolean isTold;
-    private LogPosition left = LogPosition.EMPTY;
+    private LogPosition toldOf = LogPosition.EMPTY;
 
     Halt(Loop loop, LossConsent consent) {
         this.loop = loop;
@@ -36,16 +36,11 @@ final class Halt {
             return;
         }
         sinceMs = reports++ == 0 ? loop.nowMs() : sinceMs;
-        if (!left.equals(rule.furthest())) {
-            // A log that is being mended may yet end the halt.
-            left = rule.furthest();
-            reports = 1;
-            isTold = false;
-        }
-        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && !isTold) {
+        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && !(isTold && toldOf.equals(rule.furthest()))) {
             isTold = true;
+            toldOf = rule.furthest();
             Consumer<String> tell = rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, name);
-            consent.offer(shard.id(), left, loop.nowMs(), tell);
+            consent.offer(shard.id(), toldOf, loop.nowMs(), tell);
         }
     }
 

@@ -31,12 +31,7 @@ final class PeerLink {
         /** See {@link RollCall}. Since V0_4, like its answer. */
         ROLL_CALL,
         PRESENT,
-        /** See {@link LogSplicer}. Since V0_4, like its answer. */
-        WANTS_STRANDED,
-        STRANDED,
-        /** A report after the position that its sender's log once reached. Since V0_4, like those below. */
-        SHORT_REPORT,
-        /** A whole message for the receiver to pass on. */
+        /** A whole message for the receiver to pass on: see {@link Probes}. Since V0_4, like the next. */
         FORWARD,
         /** A probe that was passed on, and is answered the same way. */
         PROBE_VIA;

@@ -1,11 +1,9 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.Arrays;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
-import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * Carries the {@link RestartRule}'s questions and reports. From V0_4 on, a peer that doesn't answer is also asked through the
@@ -52,14 +50,11 @@ final class Probes {
     }
 
     /** @param via the replica that passed the probe on, or {@link Shard#NO_REPLICA_ID} */
-    void answer(int asker, int via, RestartRule.Report report, boolean isV04) {
-        boolean isShort = isV04 && !report.onceReached().equals(LogPosition.EMPTY);
-        Kind kind = isShort ? Kind.SHORT_REPORT : Kind.REPORT;
-        Encodable body = isShort ? report::writeShort : report;
+    void answer(int asker, int via, RestartRule.Report report) {
         if (via == Shard.NO_REPLICA_ID) {
-            peers.send(asker, kind, body);
+            peers.send(asker, Kind.REPORT, report);
         } else {
-            peers.sendVia(via, asker, kind, body);
+            peers.sendVia(via, asker, Kind.REPORT, report);
         }
     }
 }

@@ -32,28 +32,8 @@ import pay.tessaly.cluster.store.ShardLog;
  * without either of them, which takes a group of five: see {@link FloorOffers}.
  */
 final class RestartRule {
-    /**
-     * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
-     * @param onceReached how far its log went before damage, or {@link LogPosition#EMPTY}. It may have heard of a log that goes as
-     *     far, and so not call itself damaged, while the asker still has that peer's report from before its log was mended
-     */
-    record Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark, LogPosition onceReached)
-            implements Encodable {
-        Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) {
-            this(nonce, term, last, damaged, mark, LogPosition.EMPTY);
-        }
-
-        void writeShort(Encoder out) {
-            onceReached.write(out);
-            write(out);
-        }
-
-        static Report readShort(Decoder in) {
-            LogPosition onceReached = LogPosition.read(in);
-            Report rest = read(in);
-            return new Report(rest.nonce, rest.term, rest.last, rest.damaged, rest.mark, onceReached);
-        }
-
+    /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk */
+    record Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) implements Encodable {
         @Override
         public void write(Encoder out) {
             last.write(out.number(nonce).number(term));
@@ -159,8 +139,7 @@ final class RestartRule {
      */
     Report report(long askedWith, boolean leads) {
         ShardLog.End end = leads ? log.end() : log.syncedEnd();
-        boolean damaged = isDamaged();
-        return new Report(askedWith, log.term(), end.last(), damaged, end.mark(), log.lost());
+        return new Report(askedWith, log.term(), end.last(), isDamaged(), end.mark());
     }
 
     boolean isDamaged() {
@@ -168,9 +147,9 @@ final class RestartRule {
         return !hasReachedFloor() && (!hasPast || !isLossCovered());
     }
 
-    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. So too once it is mended. */
+    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
     private boolean isLossCovered() {
-        return !log.syncedEnd().last().isBefore(log.lost())
+        return log.lost().equals(LogPosition.EMPTY)
                 || (hasEnoughReports()
                         && reports.values().stream().anyMatch(report -> !report.last.isBefore(log.lost())));
     }
@@ -242,8 +221,7 @@ final class RestartRule {
         Report report = reports.get(replicaId);
         return replicaId == assignment % replicas
                 ? isDamaged()
-                : !isOut(replicaId)
-                        && (report == null || report.damaged || furthest().isBefore(report.onceReached));
+                : !isOut(replicaId) && (report == null || report.damaged);
     }
 
     /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */

@@ -54,7 +54,6 @@ final class Voter implements Consensus.Owner {
     private final FloorOffers offers;
     private final Halt halt;
     private final ForkWatch forks;
-    private final LogSplicer splicer;
     private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
@@ -86,7 +85,6 @@ final class Voter implements Consensus.Owner {
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
-        splicer = new LogSplicer(log, peers, shardId);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
         mayStopUntilMs = ledMs;
@@ -172,9 +170,6 @@ final class Voter implements Consensus.Owner {
         }
         if (isV04()) {
             roll.tick(this::misses);
-            if (maySplice()) {
-                splicer.tick();
-            }
         }
         if (shared.departure().hasBegun()) {
             prepareToStop();
@@ -189,11 +184,6 @@ final class Voter implements Consensus.Owner {
         } else if (shared.departure().hasBegun() && replicaId == shard().preferred()) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
-    }
-
-    /** A halted replica has never joined its group in this run. While a copy is being saved, it has no state machine. */
-    private boolean maySplice() {
-        return rule.isHalted() && stateMachine != null;
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -262,7 +252,6 @@ final class Voter implements Consensus.Owner {
                     peers.forward(message);
                 }
             }
-            case SHORT_REPORT -> onReport(from, RestartRule.Report.readShort(message));
             case FLOOR -> {
                 rule.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
@@ -284,12 +273,6 @@ final class Voter implements Consensus.Owner {
                 rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
             case PRESENT -> roll.onAnswer(from, RollCall.Answer.read(message));
-            case WANTS_STRANDED -> splicer.onWanted(from, LogPosition.read(message));
-            case STRANDED -> {
-                if (maySplice()) {
-                    splicer.onOffered(message);
-                }
-            }
         }
     }
 
@@ -309,7 +292,7 @@ final class Voter implements Consensus.Owner {
     }
 
     private void report(int asker, int via, long nonce) {
-        rule.whenReportable(() -> probes.answer(asker, via, rule.report(nonce, isLeader()), isV04()));
+        rule.whenReportable(() -> probes.answer(asker, via, rule.report(nonce, isLeader())));
     }
 
     private void onReport(int from, RestartRule.Report report) {

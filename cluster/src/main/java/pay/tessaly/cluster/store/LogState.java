@@ -2,9 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -39,12 +37,6 @@ final class LogState implements Encodable {
 
     /** See {@link ShardLog#lost}. It is kept in the {@link LogSummary}. */
     LogPosition lost = LogPosition.EMPTY;
-
-    /**
-     * The entries that were found behind a hole, each by the position of the one before. They are kept, in memory only, until the
-     * loss is made good. Of two with one predecessor, the later has overwritten the other.
-     */
-    final Map<LogPosition, LogItem> stranded = new HashMap<>();
 
     /** How far the log was known to be committed when the node stopped. */
     long committedIndex;
@@ -116,14 +108,11 @@ final class LogState implements Encodable {
                 int previousTerm = record.count();
                 LogItem item = LogItem.read(record);
                 // Raft's own check. After a lost stretch of records it leaves an old log, never a spliced one.
-                LogPosition previous =
-                        new LogPosition(previousTerm, item.position().index() - 1);
-                if (last().equals(previous)) {
+                if (last().equals(new LogPosition(previousTerm, item.position().index() - 1))) {
                     unapplied.add(item);
                     committedIndex = Math.max(committedIndex, committed);
                 } else {
                     lost = lost.max(item.position());
-                    stranded.put(previous, item);
                 }
             }
             default -> throw MalformedException.unknown("log record", type);

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.store;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 
@@ -74,7 +73,6 @@ public final class ShardLog {
     }
 
     public void markFilled(int assignment) {
-        state.stranded.clear();
         if (assignment != state.filledAssignment) {
             state.filledAssignment = assignment;
             writeFilled();
@@ -101,11 +99,6 @@ public final class ShardLog {
      */
     public LogPosition lost() {
         return state.lost;
-    }
-
-    /** The entry that follows this one, if it was found behind a hole. */
-    public @Nullable LogItem strandedAfter(LogPosition previous) {
-        return state.stranded.get(previous);
     }
 
     boolean hasLost() {

@@ -195,20 +195,6 @@ class RestartRuleTest {
         assertThat(List.of(rule.mayStart(), rule.isHalted())).containsExactly(starts, !starts);
     }
 
-    /** Replica 2 has heard that replica 3 was mended up to its own old end. This one has yet to. */
-    @Test
-    void aShortLogCountsAsDamagedUntilItsCoverIsHeardOfHere() {
-        startInFive();
-        hear(1, 1, 0, true);
-        hear(3, 1, 5, false);
-        hear(4, 1, 5, false);
-        rule.onReport(2, new RestartRule.Report(NONCE, 1, at(3), false, QuorumMark.ALL_IN, at(9)), true);
-        assertThat(rule.isHalted()).isTrue();
-
-        hear(3, 1, 9, false);
-        assertThat(List.of(rule.trusts(at(5)), rule.trusts(at(9)))).containsExactly(false, true);
-    }
-
     /** An empty replica 0 of five. */
     private void startInFive() {
         log = Logs.of(new FileDisk(folder), 0);

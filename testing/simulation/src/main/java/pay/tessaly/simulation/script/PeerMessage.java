@@ -35,9 +35,6 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         FLOOR,
         ROLL_CALL,
         PRESENT,
-        WANTS_STRANDED,
-        STRANDED,
-        SHORT_REPORT,
         FORWARD,
         PROBE_VIA
     }
