@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.Saga;
 /**
  * Keeps each call from the {@link CallDispatcher} until the gateway shows its operation, or an operator resumes the cluster.
  * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup. Until the last
- * stage a payout is still held for one search, since a run's has not been compared with the gateway's.
+ * stage a payout is still held for one search, and a run's also afterwards, since it has not been compared with the gateway's.
  */
 final class HeldCalls {
     private static final long SEARCH_AGAIN_MS = 5000;
@@ -69,7 +69,7 @@ final class HeldCalls {
         } else if (isTransfer(ref)) {
             dispatcher.briefings().holdUnsent(ref);
         }
-        if (ref.kind() == Kind.PAYOUT && lostTransfers.mayBeForgotten() && hasResumed()) {
+        if (ref.kind() == Kind.PAYOUT && lostTransfers.mayBeForgotten(ref) && hasResumed()) {
             examining.add(ref);
         }
         if (hasResumed() && !examining.contains(ref)) {

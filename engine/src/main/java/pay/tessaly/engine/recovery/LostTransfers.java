@@ -62,9 +62,13 @@ final class LostTransfers {
         references = new References(reactor.view().placement().clusterName());
     }
 
-    /** Whether the gateway may have transfers that the books lack, and the shard can book them. */
-    boolean mayBeForgotten() {
-        return stage() != RecoveryStage.LIVE && sagas.level().atLeast(FeatureLevel.V0_4);
+    /** Whether the lost cluster may have used this id, and the shard can book that. A run may be made again at any time. */
+    boolean mayBeForgotten(OperationRef ref) {
+        return (stage() != RecoveryStage.LIVE || isOfRun(ref)) && canBook();
+    }
+
+    private boolean canBook() {
+        return sagas.level().atLeast(FeatureLevel.V0_4);
     }
 
     /** How many rows the resume must still wait for. It is at least 1 while there may be more. */
@@ -74,7 +78,7 @@ final class LostTransfers {
 
     /** Searches once for each row that the books lack. */
     void tick() {
-        if (stage() != RecoveryStage.REPLAYING || !mayBeForgotten()) {
+        if (stage() != RecoveryStage.REPLAYING || !canBook()) {
             return;
         }
         List<Break> page = feed.breaks().list(readUpTo, true, LostRows.BREAKS_A_TURN);
@@ -124,7 +128,7 @@ final class LostTransfers {
                 .max(GatewayOperation.FURTHEST_LAST)
                 .orElse(null);
         GatewayOperation other = shown.getFirst();
-        if (!mayBeForgotten()) {
+        if (!mayBeForgotten(ref)) {
             otherwise.run();
         } else if (own != null && own.traceStatus() == Trace.Status.DECLINED) {
             var decline = new Decline(ref, own.id(), call.currency(), call.amount());

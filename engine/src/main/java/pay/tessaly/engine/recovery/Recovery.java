@@ -68,7 +68,7 @@ public final class Recovery {
 
     /**
      * A cluster is restored before it starts, so a leader that needs none now never will. A checkout shard keeps it after
-     * the last stage, for the holds that nobody has asked about.
+     * the last stage, for the holds that nobody has asked about, and a ledger shard for the runs that are yet to be made again.
      */
     public static @Nullable Recovery ifNeeded(
             Reactor reactor,
@@ -78,7 +78,9 @@ public final class Recovery {
             Gateway gateway,
             ShardFeed feed) {
         boolean isNeeded = RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE
-                || (sagas instanceof Orchestrator shard && shard.restoration().count() > 0);
+                || (sagas instanceof Orchestrator shard
+                        ? shard.restoration().count() > 0
+                        : RecoveryStage.hasOutwaited(reactor.view().placement()));
         return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateway, feed) : null;
     }
 
@@ -97,7 +99,8 @@ public final class Recovery {
                 untraced.add(ref.owner());
             }
         }
-        if (stage() == RecoveryStage.LIVE || (ref.kind() != Kind.PAYOUT && untraced.contains(ref.owner()))) {
+        if ((stage() == RecoveryStage.LIVE && !lostTransfers.mayBeForgotten(ref))
+                || (ref.kind() != Kind.PAYOUT && untraced.contains(ref.owner()))) {
             dispatcher.start(call);
         } else {
             held.add(call, false);

@@ -45,9 +45,12 @@ public enum RecoveryStage {
 
     /** Whether a search that starts now shows all that the lost cluster asked for. */
     public static boolean isOutwaited(Placement placement) {
-        return of(placement).hasResumed()
-                || Long.toString(placement.clusterId())
-                        .equals(placement.settings().get(OUTWAITED));
+        return of(placement).hasResumed() || hasOutwaited(placement);
+    }
+
+    /** It stays true after the last stage, and is never true of a cluster that wasn't restored. */
+    static boolean hasOutwaited(Placement placement) {
+        return Long.toString(placement.clusterId()).equals(placement.settings().get(OUTWAITED));
     }
 
     public static boolean isOwnPause(Map<String, String> settings, String name) {

@@ -3,7 +3,7 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -16,8 +16,8 @@ class RepeatedRunTest {
     private final Shop shop = new Shop();
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void givesWayToThePayoutThatTheGatewayHas(boolean leaderCrashes) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void givesWayToThePayoutThatTheGatewayHas(boolean leaderCrashes, boolean isFinished) {
         shop.sell("first", "a");
         shop.backUp();
         shop.world
@@ -26,6 +26,9 @@ class RepeatedRunTest {
         run("monday");
         shop.restoreAndPromote();
         shop.steps.resume("{}");
+        if (isFinished) {
+            assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+        }
         shop.sell("second", "a");
         shop.world.gateway().intercept(request -> request.target().contains("run-monday") ? Shop.DOWN : null);
         run("monday");
