@@ -1,8 +1,8 @@
 # first-upgraded-node-names-the-account
 
-**Found by** a model's reading of `GatewayIdentity`, and shown by a unit test.
+**Found by** a model's reading of `GatewayIdentity`. It was never run on the old code.
 
-**How it showed.** A cluster of 0.3.0 knows its gateway only by the first row's id. The first node to be upgraded was given another account, whose adapter numbers its operations alike. It put that account's first reference on record. From then on it passed for right, and each node with the right account was refused.
+**How it would show.** A cluster of 0.3.0 knows its gateway only by the first row's id. The first node to be upgraded was given another account, whose adapter numbers its operations alike. It put that account's first reference on record. From then on it passed for right, and each node with the right account was refused.
 
 **Cause.** Any node that matched the id recorded the reference.
 
