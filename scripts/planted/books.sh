@@ -12,3 +12,5 @@ plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.o
 plant won-before-lost reconcile checkout/Clawbacks ' + Math.min(0, balance.chargedBack)' ''
 plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount
 plant reversed-leg-goes-back faults checkout/Compensation 'reversal.markDoneBefore();' ''
+plant reversal-ignores-chargeback faults checkout/Clawbacks 'reversal.withhold(held);' 'reversal.withhold(held == sold.split().amount() ? held : 0);'
+plant failed-reversal-stays faults checkout/Clawbacks 'else if (checkout.isFinal()' 'else if (true'

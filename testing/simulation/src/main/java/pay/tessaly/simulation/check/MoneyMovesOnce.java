@@ -3,6 +3,8 @@ package pay.tessaly.simulation.check;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -78,6 +80,9 @@ public final class MoneyMovesOnce {
      * unless money came back. Whatever is left either way must be a break, which the late facts' own scenario checks.
      */
     private static void checkUndone(Evidence evidence, Resource checkout, List<OperationRecord> ofLeg) {
+        ofLeg.stream()
+                .filter(each -> each.type() == OperationType.REFUND)
+                .forEach(reversal -> checkAmount(evidence, reversal, ofLeg));
         List<OperationRecord> standing =
                 ofLeg.stream().filter(each -> !evidence.hasFailed(each)).toList();
         long kept = standing.stream()
@@ -97,6 +102,39 @@ public final class MoneyMovesOnce {
                         && (kept <= 0 || cameBack),
                 "%s is compensated, but a leg has %s",
                 checkout,
+                ofLeg);
+    }
+
+    /**
+     * A reversal is for the capture, less the facts that the shard had booked when it opened the attempt. Those are at least
+     * the ones that the journal has before the capture, and at most those that the gateway had made.
+     */
+    private static void checkAmount(Evidence evidence, OperationRecord reversal, List<OperationRecord> ofLeg) {
+        OperationRecord capture = ofLeg.stream()
+                .filter(each -> each.id().equals(reversal.parent()))
+                .findFirst()
+                .orElseThrow();
+        List<String> known = evidence.entriesByOwner().getOrDefault(capture.checkout(), List.of()).stream()
+                .filter(entry -> entry.path("seller").asString().equals(capture.seller()))
+                .takeWhile(entry -> !entry.path("kind").asString().equals("capture_held"))
+                .map(entry -> entry.path("gateway_operation").asString(""))
+                .toList();
+        Set<Long> disputed = Set.of(0L);
+        for (OperationRecord fact : ofLeg) {
+            if (fact.type().isStartedByGateway() && fact.createdUs() <= reversal.createdUs()) {
+                long change = fact.type() == OperationType.CHARGEBACK ? fact.amount() : -fact.amount();
+                disputed = disputed.stream()
+                        .flatMap(sum ->
+                                known.contains(fact.id()) ? Stream.of(sum + change) : Stream.of(sum, sum + change))
+                        .collect(Collectors.toSet());
+            }
+        }
+        Violation.unless(
+                !known.contains(capture.id())
+                        && disputed.stream().anyMatch(sum -> reversal.amount() == capture.amount() - Math.max(0, sum)),
+                "%s has the wrong amount, after %s of %s",
+                reversal,
+                known,
                 ofLeg);
     }
 

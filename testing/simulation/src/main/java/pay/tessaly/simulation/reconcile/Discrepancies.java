@@ -38,6 +38,7 @@ public final class Discrepancies implements Scenario {
     private final World world;
     private final Timeline time;
     private final LateFacts lateFacts;
+    private final boolean plantsBreaks;
 
     public Discrepancies(World world) {
         this(world, true);
@@ -50,6 +51,7 @@ public final class Discrepancies implements Scenario {
 
     private Discrepancies(World world, boolean plantsBreaks) {
         this.world = world;
+        this.plantsBreaks = plantsBreaks;
         time = world.time();
         if (plantsBreaks) {
             time.repeat(2500, world::isFaulty, this::plantBreak);
@@ -119,6 +121,10 @@ public final class Discrepancies implements Scenario {
         breaks.forEach(each -> time.count("break: " + each.path("cause").asString(), 1));
         lateFacts.checkLegBreaks(breaks.stream().filter(LateFacts::isAboutLeg).toList());
         lateFacts.checkEntries();
+        if (!plantsBreaks) {
+            // The suites that plant breaks also run release 0.3, which doesn't.
+            lateFacts.checkReversalsAreRepeated(breaks);
+        }
         checkMetrics(Trade.readAll(world, BREAKS + "?after=", "", "breaks").size());
         for (JsonNode open : Trade.readAll(world, BREAKS + "?after=", "", "breaks")) {
             Reply reply = world.client().await("POST", resolvePath(open), resolution(open));

@@ -197,6 +197,32 @@ public final class LateFacts {
         Violation.unless(found.equals(expected), "the legs' breaks should be %s, but are %s", expected, found);
     }
 
+    /** A reversal that fails while its checkout is open is made again, so only a later failure or a win leaves the shopper owed. */
+    void checkReversalsAreRepeated(List<JsonNode> breaks) {
+        List<JsonNode> listed = listed();
+        for (JsonNode owed : breaks) {
+            if (owed.path("cause").asString().equals("under_refunded")
+                    && !owed.path("resolution").asString("").equals("matched")) {
+                String finishedAt = world.client()
+                        .get("/v1/checkouts/" + owed.path("checkout").asString())
+                        .path("finished_at")
+                        .asString();
+                long cameBack = listed.stream()
+                        .filter(fact -> fact.path("checkout").equals(owed.path("checkout"))
+                                && fact.path("seller").equals(owed.path("seller")))
+                        .filter(fact -> fact.path("type").asString().equals("chargeback_reversal")
+                                || (fact.path("type").asString().equals("refund_failure")
+                                        && fact.path("booked_at").asString().compareTo(finishedAt) >= 0))
+                        .mapToLong(fact -> fact.path("amount").asLong())
+                        .sum();
+                Violation.unless(
+                        owed.at("/gateway/amount").asLong() <= cameBack,
+                        "a reversal that failed in time wasn't made again: %s",
+                        owed);
+            }
+        }
+    }
+
     private boolean isCompensated(String checkout) {
         return world.client()
                 .get("/v1/checkouts/" + checkout)
