@@ -192,9 +192,9 @@ class ReconcileIT {
         assertThat(market.balance("seller:failed:payable", "SEK")).isZero();
         assertThat(market.balance("gateway:clearing", "SEK")).isEqualTo(1057);
         assertThat(market.tpay(1, "reconcile"))
-                .endsWith("NOT reconciled: the records agree, but gateway 1 is overdrawn by SEK 1007.\n");
+                .endsWith("NOT reconciled: the records agree, but gateway 1 is overdrawn by SEK 1057.\n");
 
-        market.simulate("POST", "/sim/bank-transfers", "{'currency':'SEK','amount':1007}");
+        market.simulate("POST", "/sim/bank-transfers", "{'currency':'SEK','amount':1057}");
         List<String> rows =
                 market.gateway().get("/v1/settlements").text().lines().toList();
         assertThat(market.tpay(0, "reconcile", save(rows))).endsWith("Reconciled.\n");
