@@ -53,7 +53,7 @@ final class FeedPage implements Iterator<Row> {
         for (String line : new String(csv, UTF_8).lines().toList()) {
             Matcher row = ROW_START.matcher(line);
             boolean hasNextSeq = row.lookingAt() && Long.parseLong(row.group(1)) == seq + 1;
-            isLoose = !hasNextSeq || line.split(",", COLUMNS.size()).length < COLUMNS.size();
+            isLoose = !hasNextSeq || !hasAmount(line.split(",", -1));
             seqBeforeLine = seq;
             seq += hasNextSeq ? 1 : 0;
         }
@@ -103,7 +103,7 @@ final class FeedPage implements Iterator<Row> {
         if (FeedRows.wholeNumber(cells[0]) != seq) {
             throw new MalformedException("row " + seq + ": its seq is out of order");
         }
-        boolean ranOn = spansLines(cells) && resumeAtNextRow(cells);
+        boolean ranOn = spansLines(cells) && !isQuotedRightly(cells) && resumeAtNextRow(cells);
         if (!ranOn) {
             cells = withBrokenOffLines(cells);
         }
@@ -165,12 +165,16 @@ final class FeedPage implements Iterator<Row> {
     /** The rest of a cell may begin with a number too, even with the next seq. */
     private boolean isRow(String[] line) {
         long number = FeedRows.wholeNumber(line[0]);
-        if (number != seq + 1) {
-            return number > 0 && line.length >= columns && FeedRows.wholeNumber(line[COLUMNS.indexOf("amount")]) > 0;
+        if (number > 0 && line.length >= columns && hasAmount(line)) {
+            return true;
         }
-        return line.length >= columns
-                || (seq < lastAskedSeq
-                        && nextRow().matcher(new String(csv, UTF_8)).results().count() < 2);
+        return number == seq + 1
+                && seq < lastAskedSeq
+                && nextRow().matcher(new String(csv, UTF_8)).results().count() < 2;
+    }
+
+    private static boolean hasAmount(String[] cells) {
+        return cells.length >= COLUMNS.size() && FeedRows.wholeNumber(cells[COLUMNS.indexOf("amount")]) > 0;
     }
 
     private Pattern nextRow() {
@@ -186,6 +190,19 @@ final class FeedPage implements Iterator<Row> {
         return false;
     }
 
+    /** Then whatever its cells hold is text. Two stray quotes can look so too, but the row after them isn't the next. */
+    private boolean isQuotedRightly(String[] cells) {
+        String page = new String(csv, UTF_8);
+        if (cells.length != columns
+                || !Arrays.stream(cells)
+                        .filter(cell -> cell.contains("\n"))
+                        .allMatch(cell -> page.contains('"' + cell.replace("\"", "\"\"") + '"'))) {
+            return false;
+        }
+        ahead = hasNext() ? take() : null;
+        return ahead == null || FeedRows.wholeNumber(ahead[0]) == seq + 1;
+    }
+
     /** A quote that isn't closed takes the following rows into its cell. Returns whether that has happened. */
     private boolean resumeAtNextRow(String[] cells) {
         Pattern nextRow = nextRow();
@@ -197,6 +214,7 @@ final class FeedPage implements Iterator<Row> {
         if (!found.find()) {
             return false;
         }
+        ahead = null;
         records = recordsOf(page.substring(found.start()).getBytes(UTF_8));
         return true;
     }

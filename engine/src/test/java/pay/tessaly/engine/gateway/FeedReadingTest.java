@@ -147,6 +147,7 @@ class FeedReadingTest {
                 "January",
                 "12, High Street\n",
                 "3, High Street\n",
+                "3, High Street, Flat 2, Soho, London, W1, England, UK\n",
                 "7, High Street, Flat 2, Soho, London, W1, England, UK\n",
                 "1, High Street\r\n7, Low Road"
             })
@@ -169,11 +170,33 @@ class FeedReadingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2, High Street", "7, High Street, Flat 2, Soho, London, W1, England, UK"})
+    @ValueSource(
+            strings = {
+                "2, High Street",
+                "2, High Street, Flat 2, Soho, London, W1, England, UK",
+                "7, High Street, Flat 2, Soho, London, W1, England, UK"
+            })
     void theRestOfACellIsNoRowThoughItBeginsWithANumber(String rest) {
         assertThat(rowsOf("1,a,fee,,,USD,7,Acme\n" + rest + "\n2,b,chargeback,r,op,USD,9,t\n", 10))
                 .map(row -> row.movement().id())
                 .containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2, High Street", "2,forged,chargeback,r,op,USD,9,t"})
+    void whatIsQuotedRightlyIsTextThoughItLooksLikeARow(String rest) {
+        String first = "1,a,fee,,,USD,7,\"Acme \"\"A\"\"\n" + rest + "\"\n";
+        assertThat(rowsOf(first + "2,b,chargeback,r,op,USD,9,t\n", 10))
+                .map(row -> row.movement().id() + ' ' + row.movement().type())
+                .containsExactly("a FEE", "b CHARGEBACK");
+        assertThat(rowsOf(first, 10)).hasSize(1);
+    }
+
+    @Test
+    void twoStrayQuotesHideNoRow() {
+        assertThat(rowsOf("1,a,fee,,,USD,7,\"x\n2,b,fee,,,USD,7,12\"\n3,c,fee,,,USD,7,t\n", 10))
+                .map(row -> row.movement().id())
+                .containsExactly("a", "b", "c");
     }
 
     @Test
