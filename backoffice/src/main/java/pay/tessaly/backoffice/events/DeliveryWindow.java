@@ -46,6 +46,7 @@ final class DeliveryWindow {
     private long lastSentMs;
     private long newestAnswered;
     private int failuresInARow;
+    private boolean lastHung;
     private int pauses;
     private long pausedUntilMs = Long.MIN_VALUE;
     private long retriesPausedUntilMs = Long.MIN_VALUE;
@@ -59,7 +60,7 @@ final class DeliveryWindow {
         return hasRoom(false) || hasRoom(true);
     }
 
-    /** While the receiver seems down, it gets one retry at a time. After a failure, first tries go on slowly beside requests that hang. */
+    /** While the receiver seems down, it gets one retry at a time. Then, and after a timeout, first tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
         NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
@@ -68,10 +69,11 @@ final class DeliveryWindow {
                 || inFlight.size() >= IN_FLIGHT_PER_AHEAD * ahead) {
             return false;
         }
-        boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
+        boolean isDown = failuresInARow >= FAILURES_WHEN_DOWN;
+        boolean keepsUp = isDown
                 ? inFlight.isEmpty()
                 : inFlight.tailMap(newestAnswered).size() < (isRetry ? Math.min(ahead, retriesAhead) : ahead);
-        return keepsUp || (!isRetry && failuresInARow > 0 && loop.nowMs() >= lastSentMs + GAP_MS);
+        return keepsUp || (!isRetry && (isDown || lastHung) && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
     private boolean takesRetries() {
@@ -93,6 +95,7 @@ final class DeliveryWindow {
         int status = response.status();
         long tookMs = loop.nowMs() - requireNonNull(inFlight(wasRetry).remove(number));
         boolean overtaken = status == 0 && newestAnswered > number;
+        lastHung = status == 0 && (lastHung || !overtaken);
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
             failuresInARow = 0;

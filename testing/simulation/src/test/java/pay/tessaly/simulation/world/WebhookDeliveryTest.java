@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -177,6 +178,22 @@ class WebhookDeliveryTest {
         sell("good");
         time.passMs(2000);
         assertThat(taken).hasSize(1);
+    }
+
+    @Test
+    void aPromptFailureWidensNoWindow() {
+        world.receiveWebhooks((_, respond) -> {
+            if (++requests == 1) {
+                respond.accept(new Response(500, headers, new byte[0]));
+            }
+        });
+        time.passMs(30_000);
+        for (int sale = 0; sale < 500; sale++) {
+            world.client().insist("PUT", "/v1/checkouts/c" + sale, ORDER, _ -> {});
+            time.passMs(20);
+        }
+        int shards = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).size();
+        assertThat(requests).isBetween(32 * shards, 32 * shards + 2);
     }
 
     @Test
