@@ -32,7 +32,7 @@ import pay.tessaly.money.saga.Verdict;
 record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> reached) {
     private static final int LOOK_AHEAD = 64;
 
-    /** A reader that is further behind has had the sale once it is this far past the release, whichever clock is ahead. */
+    /** Whichever shard's clock is ahead, what is dated this much after a release did come after it. */
     private static final long CLOCKS_APART_MS = 10_000;
 
     /** In this order, so that a sale that ends in between is among the unread events. */
@@ -172,7 +172,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
             case Stored.CHECKOUT -> event.key().equals(funds.checkout());
             case Stored.ENDED_LEG -> event.key().equals(EndedLeg.key(funds.checkout(), funds.seller()));
             case Stored.REFUND ->
-                isRefundOf(event, funds) && EventViews.of(event).atMs() <= funds.releasedAtMs();
+                isRefundOf(event, funds) && EventViews.of(event).atMs() <= funds.releasedAtMs() + CLOCKS_APART_MS;
             default -> false;
         };
     }
