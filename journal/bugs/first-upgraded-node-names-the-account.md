@@ -13,4 +13,4 @@ It wasn't built, since a provider that has archived that operation would then st
 
 **Cost.** Up to a few more settings for each gateway. One wrong node also stops the calls of one right node, until it is put right or a third is upgraded.
 
-**Test.** `GatewayIdentityTest.theFirstNodeOfAnUpgradeDoesNotDecideAloneWhichAccountIsTheClusters`.
+**Test.** `GatewayIdentityTest.theFirstNodeOfAnUpgradeDoesNotDecideAloneWhichAccountIsTheClusters`. `anotherAccountIsRefusedWhileNoUpgradedNodeHasTheRightOne` shows what stays, and is expected to fail.

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -91,6 +93,18 @@ class GatewayIdentityTest {
         assertThat(run(second, own).isProved()).isTrue();
         assertThat(run(misled, other).fault()).contains("than the cluster's gateway");
         assertThat(start("founded", own).isProved()).isTrue();
+    }
+
+    /** The cluster's own account has "shop" in its first row. */
+    @Test
+    @ExpectedToFail(value = "first-upgraded-node-names-the-account", withExceptions = AssertionError.class)
+    void anotherAccountIsRefusedWhileNoUpgradedNodeHasTheRightOne() {
+        members = List.of("a", "b", "c");
+        settings.put(GatewayIdentity.markSetting(0), "ca_1");
+        Response other = page("1,ca_1,capture,other:c:1:a:1,au_2,USD,5,t\n");
+
+        assertThat(Stream.of("a", "b").map(node -> run(identity(node, "founded", settings::put), other)))
+                .noneMatch(GatewayIdentity::isProved);
     }
 
     @Test
