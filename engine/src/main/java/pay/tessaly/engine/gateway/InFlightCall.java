@@ -337,7 +337,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 settled = rows.toRead(nowMs);
             }
         } else if (pending == null) {
-            absence().rows().onRead(gatewayResult, nowMs);
+            settled = absence().rows().onRead(gatewayResult, nowMs);
+            if (settled != null) {
+                startAfter(0);
+                return;
+            }
         }
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));

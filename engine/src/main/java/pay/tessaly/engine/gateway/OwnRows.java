@@ -62,11 +62,25 @@ final class OwnRows {
         return reading;
     }
 
-    /** Takes an answer to that read which doesn't show the call's operation. */
-    void onRead(GatewayResult answer, long nowMs) {
-        if (answer == GatewayResult.Nothing.REJECTED || answer == GatewayResult.Nothing.MISMATCH) {
-            deny(nowMs);
+    /**
+     * Takes an answer to that read which doesn't show the call's operation. Returns the id that should be read at once, or null.
+     * A gateway may note each try in a row of its own type, so those are read together. Each is due only twice.
+     */
+    @Nullable
+    String onRead(GatewayResult answer, long nowMs) {
+        if (answer != GatewayResult.Nothing.REJECTED && answer != GatewayResult.Nothing.MISMATCH) {
+            return null;
         }
+        deny(nowMs);
+        Movement due = all().filter(FeedRows::isOfForeignType)
+                .filter(row -> !denials.containsKey(row.id()) || nowMs - denialsOf(row).firstMs >= FOREIGN_FOR_MS)
+                .findFirst()
+                .orElse(null);
+        if (due == null) {
+            return null;
+        }
+        reading = due.id();
+        return reading;
     }
 
     private void deny(long nowMs) {

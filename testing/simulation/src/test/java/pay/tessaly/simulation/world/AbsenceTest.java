@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
 
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +158,23 @@ class AbsenceTest extends DoubtWorld {
     }
 
     @Test
+    void norDoesOneForEachTry() {
+        StringBuilder feed = new StringBuilder(world.gateway().settlements());
+        for (int number = 0; number < 12; number++) {
+            feed.append("%d,try_%d,attempt,%s:p:a:p:1,,USD,100,t\n"
+                    .formatted(
+                            feed.toString().lines().count(),
+                            number,
+                            world.placement().orElseThrow().clusterName()));
+        }
+        world.gateway().intercept(request -> isWrite(request) ? json(422, "{}") : pageOf(feed.toString(), request));
+        payOut();
+        time.passMs(59_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("failed");
+    }
+
+    @Test
     void aRowThatIsNotUnderstoodIsReadByItsId() {
         time.passMs(100_000);
         breach("\"search_lag_ms\": 2000000");
@@ -200,21 +214,7 @@ class AbsenceTest extends DoubtWorld {
     }
 
     private void serveFeed(String feed) {
-        String header = feed.lines().findFirst().orElseThrow() + '\n';
-        whileAllAreDown(() -> world.gateway().intercept(request -> {
-            Matcher page = Pattern.compile("/v1/settlements\\?after=([0-9]+)&limit=([0-9]+)")
-                    .matcher(request.target());
-            return !page.matches()
-                    ? null
-                    : new Response(
-                            200,
-                            Headers.NONE,
-                            feed.lines()
-                                    .skip(1 + Long.parseLong(page.group(1)))
-                                    .limit(Long.parseLong(page.group(2)))
-                                    .collect(Collectors.joining("\n", header, "\n"))
-                                    .getBytes(UTF_8));
-        }));
+        whileAllAreDown(() -> world.gateway().intercept(request -> pageOf(feed, request)));
     }
 
     /** The nodes forget the rows that they had read. */

@@ -6,7 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -84,6 +88,23 @@ abstract class DoubtWorld {
 
     static Response json(int status, String body) {
         return new Response(status, Headers.JSON, body.getBytes(UTF_8));
+    }
+
+    /** Null unless the request is for the feed. */
+    static @Nullable Response pageOf(String feed, Request request) {
+        String header = feed.lines().findFirst().orElseThrow() + '\n';
+        Matcher page = Pattern.compile("/v1/settlements\\?after=([0-9]+)&limit=([0-9]+)")
+                .matcher(request.target());
+        return !page.matches()
+                ? null
+                : new Response(
+                        200,
+                        Headers.NONE,
+                        feed.lines()
+                                .skip(1 + Long.parseLong(page.group(1)))
+                                .limit(Long.parseLong(page.group(2)))
+                                .collect(Collectors.joining("\n", header, "\n"))
+                                .getBytes(UTF_8));
     }
 
     static boolean isSearch(Request request) {
