@@ -218,21 +218,47 @@ final class FeedReader {
     private void sortOffReactor(Page page, long askedMs, Iterator<Settlements.Row> rows) {
         Placement placement = reactor.view().placement();
         long afterSeq = page.lastSeq;
-        sorter.execute(() -> parse(why -> reactor.loop().execute(() -> fail(page, why)), () -> {
-            Chunk chunk = sort(rows, afterSeq, page.fullSeq, placement);
-            reactor.loop().execute(() -> add(chunk, page, askedMs));
-        }));
+        offReactor(page, () -> {
+            List<Settlements.Row> parsed = take(rows, afterSeq, page.fullSeq);
+            Consumer<Placement> sorting = owners -> {
+                Chunk chunk = sort(parsed, afterSeq, owners);
+                reactor.loop().execute(() -> add(chunk, page, askedMs));
+            };
+            BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
+            if (bare.isEmpty()) {
+                sorting.accept(placement);
+                return;
+            }
+            reactor.loop()
+                    .execute(() -> bare.complete(settlements, reactor.loop(), () -> {
+                        Placement latest = reactor.view().placement();
+                        offReactor(page, () -> sorting.accept(latest));
+                    }));
+        });
     }
 
-    private static Chunk sort(Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, Placement placement) {
+    private void offReactor(Page page, Runnable parsing) {
+        sorter.execute(() -> parse(why -> reactor.loop().execute(() -> fail(page, why)), parsing));
+    }
+
+    private static List<Settlements.Row> take(Iterator<Settlements.Row> rows, long afterSeq, long upToSeq) {
+        List<Settlements.Row> taken = new ArrayList<>();
+        for (long seq = afterSeq;
+                seq < upToSeq && rows.hasNext();
+                seq = taken.getLast().seq()) {
+            taken.add(rows.next());
+        }
+        return taken;
+    }
+
+    private static Chunk sort(List<Settlements.Row> rows, long afterSeq, Placement placement) {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
         Encoder scratch = new Encoder();
         boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
-        while (lastSeq < upToSeq && rows.hasNext()) {
-            Settlements.Row row = rows.next();
+        for (Settlements.Row row : rows) {
             Movement movement = row.movement();
             if (!placement.featureLevel().atLeast(movement.type().rowSince())) {
                 throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "

@@ -31,6 +31,11 @@ final class RepeatedReads implements Settlements {
         loop.schedule(REPEAT_AFTER_MS, read::repeat);
     }
 
+    @Override
+    public void readReference(String operation, Consumer<String> then, Runnable failed) {
+        feed.readReference(operation, then, failed);
+    }
+
     private final class Read {
         private final long afterSeq;
         private final int limit;

@@ -244,7 +244,7 @@ public final class HttpGateway implements Gateway {
     }
 
     /** In a path, a plus is no space. */
-    private static String pathOf(String operation) {
+    static String pathOf(String operation) {
         return "/v1/operations/" + URLEncoder.encode(operation, UTF_8).replace("+", "%20");
     }
 

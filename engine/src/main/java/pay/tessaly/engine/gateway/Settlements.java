@@ -31,4 +31,13 @@ public interface Settlements {
      * the rows or with why there are none. The rows are parsed as they are taken, on any thread, which may throw {@link MalformedException}.
      */
     void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed);
+
+    /**
+     * Asks for the reference of a row's operation, which is empty if the gateway shows none. It answers once, on the reactor.
+     *
+     * @param failed is run if asking again may help
+     */
+    default void readReference(String operation, Consumer<String> then, Runnable failed) {
+        then.accept("");
+    }
 }
