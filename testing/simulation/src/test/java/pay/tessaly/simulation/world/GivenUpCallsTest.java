@@ -80,6 +80,17 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
+    @ExpectedToFail(value = "two-splits-strand-rejected-refunds", withExceptions = AssertionError.class)
+    void slowlyRejectedRefundsFailAcrossTwoSplits() {
+        world.gateway().delayIntercepted(4000);
+        List<String> refunds = refundsThatGet(REJECTION);
+        world.client().await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 4}");
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
     void refundsThatWereOnlyThrottledBeforeAPlannedRestartFailWhenTheyAreRejected() {
         List<String> refunds = refundsThatGet(json(429, "{}"));
         Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
