@@ -55,7 +55,9 @@ final class LeaseRenewal {
     /** @param askedMs empty if no majority has answered lately */
     void onMajority(OptionalLong askedMs) {
         long nowMs = loop.nowMs();
-        if (askedMs.isEmpty() || nowMs - askedMs.getAsLong() > 2 * SettingsLease.DURATION_MS) {
+        boolean hasAnswered = askedMs.isPresent() && nowMs - askedMs.getAsLong() <= 2 * SettingsLease.DURATION_MS;
+        lease.noteMajority(hasAnswered, nowMs);
+        if (!hasAnswered) {
             settledAtMs = Long.MAX_VALUE;
             return;
         }

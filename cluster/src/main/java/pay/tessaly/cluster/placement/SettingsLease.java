@@ -17,6 +17,7 @@ public final class SettingsLease {
     private volatile @Nullable Placement newest;
     private volatile long validUntilMs = Long.MIN_VALUE;
     private volatile long inTouchUntilMs = Long.MIN_VALUE;
+    private volatile long isolatedSinceMs = Long.MAX_VALUE;
 
     /** It may not be saved yet, so that a full disk can't keep a key alive. Null before the node has joined. */
     public @Nullable Placement newest() {
@@ -36,6 +37,15 @@ public final class SettingsLease {
     /** Ask this before {@link #newest}, or the settings might be older than the lease. */
     public boolean isValid(long nowMs) {
         return nowMs < validUntilMs;
+    }
+
+    public void noteMajority(boolean hasAnswered, long nowMs) {
+        isolatedSinceMs = hasAnswered ? Long.MAX_VALUE : Math.min(isolatedSinceMs, nowMs);
+    }
+
+    /** Whether most nodes have counted as silent for this long. The directory may still renew the lease, if it is among the rest. */
+    public boolean isIsolated(long forMs, long nowMs) {
+        return nowMs - forMs >= isolatedSinceMs;
     }
 
     /** Whether renewals arrive at all, however slowly. */

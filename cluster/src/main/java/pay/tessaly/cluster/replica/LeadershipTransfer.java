@@ -2,6 +2,10 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -17,10 +21,14 @@ final class LeadershipTransfer {
     /** A busy successor falls behind for a moment again and again, which must not put its turn off for ever. */
     private static final long MAX_LAPSE_MS = 1000;
 
+    /** A node that most others can't reach says so after this long, and hands over after twice as long. By then its peers have said the same. */
+    private static final long ISOLATION_MS = 1500;
+
     private final Reactor reactor;
     private final Departure departure;
     private final int shardId;
     private final int replicaId;
+    private final Map<Integer, Long> unwillingUntilMs = new HashMap<>();
     private long handBackAtMs = Long.MIN_VALUE;
     private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
@@ -39,7 +47,32 @@ final class LeadershipTransfer {
         if (departure.hasBegun()) {
             return leave(placement, group, busy);
         }
+        if (isIsolated(2 * ISOLATION_MS)) {
+            long nowMs = reactor.loop().nowMs();
+            return keepingUp(placement, group)
+                    .filter(other -> nowMs >= unwillingUntilMs.getOrDefault(other, nowMs))
+                    .findFirst()
+                    .orElse(Shard.NO_REPLICA_ID);
+        }
         return reactor.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy);
+    }
+
+    /** Whether the peers must be told not to hand the shard to this replica. */
+    boolean isUnwilling(Shard shard, boolean leads) {
+        return isIsolated(ISOLATION_MS) || (!leads && departure.hasBegun() && replicaId == shard.preferred());
+    }
+
+    void onUnwilling(int other, Shard shard) {
+        unwillingUntilMs.put(other, reactor.loop().nowMs() + ISOLATION_MS);
+        if (other == shard.preferred()) {
+            postponeHandBack();
+        }
+    }
+
+    /** One follower is enough to keep a leader in office, where most nodes can't reach it. */
+    private boolean isIsolated(long forMs) {
+        return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs())
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     /**
@@ -58,11 +91,15 @@ final class LeadershipTransfer {
 
     /** A leader that is leaving takes whichever peer keeps up. */
     private int leave(Placement placement, Consensus group, boolean busy) {
-        return placement.shard(shardId).succession().stream()
-                .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other))
+        return keepingUp(placement, group)
                 .findFirst()
                 .filter(_ -> !busy || departure.letsBusyLeaderGo(reactor.loop().nowMs()))
                 .orElse(Shard.NO_REPLICA_ID);
+    }
+
+    private Stream<Integer> keepingUp(Placement placement, Consensus group) {
+        return placement.shard(shardId).succession().stream()
+                .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other));
     }
 
     /** The preferred leader may always trail. It is near enough if the append that starts a hand-over gives it the whole log. */

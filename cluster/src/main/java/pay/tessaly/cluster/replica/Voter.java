@@ -181,7 +181,8 @@ final class Voter implements Consensus.Owner {
             if (needsShortDisk()) {
                 reactor.view().shortDisks().announce(shardId);
             }
-        } else if (shared.departure().hasBegun() && replicaId == shard().preferred()) {
+        }
+        if (handOver.isUnwilling(shard(), batcher != null)) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
     }
@@ -257,7 +258,7 @@ final class Voter implements Consensus.Owner {
                 startIfAllowed();
             }
             case REPORT -> onReport(from, RestartRule.Report.read(message));
-            case LEAVING -> handOver.postponeHandBack();
+            case LEAVING -> handOver.onUnwilling(from, shard());
             case STOPPING -> {
                 if (mayStop(from)) {
                     peers.send(from, Kind.MAY_STOP, _ -> {});

@@ -70,7 +70,7 @@ public final class Decisions implements Scenario {
         await(machine -> (away.contains(machine) && !stillHears) || knows(machine), 15_000, "hear of the revocation");
         time.passMs(time.between(10, 8000));
         cures.forEach(Runnable::run);
-        await(machine -> knows(machine) && machine.node().whyNotReady().isEmpty(), 20_000, "catch up");
+        await(machine -> knows(machine) && isWell(machine), 20_000, "catch up");
         if (world.machines().size() >= 6 && time.chance(0.5)) {
             loseTheDirectory();
         }
@@ -139,6 +139,12 @@ public final class Decisions implements Scenario {
             out.run();
             in.run();
         };
+    }
+
+    /** A check that still fails makes its node unready a moment later, though the stall that it saw has ended. */
+    private static boolean isWell(Machine machine) {
+        return machine.node().whyNotReady().isEmpty()
+                && machine.node().view().health().report().failures().isEmpty();
     }
 
     private static boolean knows(Machine machine) {

@@ -1,0 +1,85 @@
+package pay.tessaly.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+
+/** A leader can keep its majority while most of the nodes, and so most clients, can't reach it. */
+class OneLinkTest {
+    private static final String ORDER = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 5}]}""";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(7, 0).withShards(2, 1));
+
+    @ParameterizedTest
+    @ValueSource(ints = {Shard.DIRECTORY_ID, 1, 3})
+    void aLeaderThatReachesOnlyOneFollowerHandsItsShardOver(int shardId) {
+        Shard shard = settle(shardId);
+        Machine leader = world.machine(shard.node(shard.preferred()));
+        Set<Machine> others = new HashSet<>(world.machines());
+        others.remove(leader);
+        others.remove(world.machine(shard.node((shard.preferred() + 1) % shard.replicas())));
+        world.wires().add(new Wires.Trouble(Set.of(leader), others, 1, 0, false));
+        world.wires().add(new Wires.Trouble(others, Set.of(leader), 1, 0, false));
+        time.passMs(15_000);
+
+        List<Machine> callers =
+                world.machines().stream().filter(others::contains).toList();
+        List<Reply> replies = new ArrayList<>();
+        for (int turn = 0; turn < 100; turn++) {
+            Machine caller = callers.get(turn % callers.size());
+            world.client().call(caller, "PUT", "/v1/checkouts/c" + turn + "?wait=2", ORDER, replies::add);
+            world.client()
+                    .call(
+                            caller,
+                            "POST",
+                            "/v1/keys",
+                            "{\"name\": \"k" + turn + "\", \"scope\": \"metrics\"}",
+                            replies::add);
+            time.passMs(300);
+        }
+        time.passMs(5000);
+
+        assertThat(replies).hasSize(200).allMatch(reply -> reply.status() == 200);
+    }
+
+    @Test
+    void replicasThatAreAllInAMinorityKeepTheirLeader() {
+        Shard shard = settle(1);
+        world.machines().stream().filter(each -> !shard.involves(each.name())).forEach(Machine::kill);
+        time.passMs(5000);
+        long term = termOf(shard);
+        time.passMs(40_000);
+
+        assertThat(termOf(shard)).isEqualTo(term);
+    }
+
+    private long termOf(Shard shard) {
+        return requireNonNull(world.machine(shard.node(0)).node().inspect(shard.id()))
+                .term();
+    }
+
+    private Shard settle(int shardId) {
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(15_000);
+        return world.placement().orElseThrow().shard(shardId);
+    }
+}
