@@ -17,6 +17,9 @@ So we saw no wrong answer and no hang. The audit pages only through the journal,
 The audit reads up to 20,000 accounts in order, 500 at a time, so nearly every 500 waited for one: 16 s or more, by arithmetic. Pages of the journal and the last read of each id waited too.
 Now it takes a live node whenever there is one. `NodesTest` holds that. The drill wasn't repeated with it.
 
+**A wrong guess.** A machine that is gone may be silent, where a stopped process refuses at once. With 21 of 24 addresses that accept connections and never answer, a sale of 300 a second for 30 s
+had its report 11 s after the load, against 14 s with only the three live ones. The load's probes keep such addresses out of the audit.
+
 **What is left.** That doesn't explain four minutes. The likeliest cause is size: three machines had to serve a read of each of several million checkouts, and their entries, and [audits at such rates](../../docs/scaling.md#more-machines) were cut off without a shrink too.
 That is a guess, and checking it needs those machines.
 
