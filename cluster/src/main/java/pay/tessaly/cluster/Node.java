@@ -131,9 +131,10 @@ public final class Node {
     }
 
     private void checkDisk() {
-        if (storage.isNearlyFull()) {
+        boolean isShort = storage.isNearlyFull();
+        membership.noteOwnDisk(isShort);
+        if (isShort) {
             view.health().fail(DISK_CHECK, "this node's disk is nearly full");
-            membership.announceShortDisk();
         } else {
             view.health().pass(DISK_CHECK);
         }

@@ -41,11 +41,11 @@ sealed interface Gossip extends Encodable {
      */
     record Whereabouts(String node, List<String> others, boolean wantsAnswer) implements Gossip {}
 
-    /** From level V0_4 on, twice a second for as long as it is so. */
-    record ShortOfDisk(String node) implements Gossip {}
+    /** From level V0_4 on, twice a second for as long as it is so, and once when it has ended. */
+    record ShortOfDisk(String node, boolean isShort) implements Gossip {}
 
     /** Likewise, to every member: the shards that the sender leads, and that can't commit without such a node. */
-    record ShortShards(List<Integer> shards) implements Gossip {}
+    record ShortShards(List<Integer> shards, boolean areShort) implements Gossip {}
 
     record News(Placement placement) implements Gossip {}
 
@@ -83,8 +83,10 @@ sealed interface Gossip extends Encodable {
                         .text(node)
                         .list(others, (address, to) -> to.text(address))
                         .flag(wantsAnswer);
-            case ShortOfDisk(String node) -> out.number(9).text(node);
-            case ShortShards(List<Integer> shards) -> out.number(10).list(shards, (shard, to) -> to.number(shard));
+            case ShortOfDisk(String node, boolean isShort) ->
+                out.number(9).text(node).flag(isShort);
+            case ShortShards(List<Integer> shards, boolean areShort) ->
+                out.number(10).list(shards, (shard, to) -> to.number(shard)).flag(areShort);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(
@@ -127,8 +129,8 @@ sealed interface Gossip extends Encodable {
                         in.text(),
                         Delays.read(in));
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
-            case 9 -> new ShortOfDisk(in.text());
-            case 10 -> new ShortShards(in.list(Decoder::count));
+            case 9 -> new ShortOfDisk(in.text(), in.flag());
+            case 10 -> new ShortShards(in.list(Decoder::count), in.flag());
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

@@ -57,6 +57,7 @@ public final class Membership {
     private final PeerMonitor monitor;
     private final ClockPoller clocks;
     private final LeaseRenewal renewal;
+    private final DiskNews diskNews;
     private final SettingsReach reach;
     private final DirectoryLocator locator;
     private GossipPeers peers;
@@ -87,6 +88,7 @@ public final class Membership {
         this.clock = clock;
         monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
         clocks = new ClockPoller(reactor.loop(), clock);
+        diskNews = new DiskNews(reactor, self.name(), this::send);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
         reach = new SettingsReach(reactor, self, this::ping);
         heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal);
@@ -124,7 +126,7 @@ public final class Membership {
             return;
         }
         peers.sample().forEach(this::ping);
-        announceShortShards();
+        diskNews.announceShards();
         if (hasPings()) {
             clocks.tick(peers).forEach(this::ping);
             monitor.tick(peers.sample());
@@ -187,24 +189,9 @@ public final class Membership {
         }
     }
 
-    /** Tells the nodes that share a shard with this one, since any of them may lead it. */
-    public void announceShortDisk() {
-        if (saved != null && saved.featureLevel().atLeast(FeatureLevel.V0_4)) {
-            Placement placement = reactor.view().newest();
-            placement.shards().stream()
-                    .filter(shard -> shard.replicaIdOf(self.name()) != Shard.NO_REPLICA_ID)
-                    .flatMap(shard -> shard.peers(shard.replicaIdOf(self.name()))
-                            .mapToObj(peer -> placement.address(shard.id(), peer)))
-                    .distinct()
-                    .forEach(address -> send(address, new Gossip.ShortOfDisk(self.name())));
-        }
-    }
-
-    /** Any node may lead a shard whose work ends in one of these. */
-    private void announceShortShards() {
-        List<Integer> shards = reactor.view().shortDisks().takeAnnounced();
-        if (!shards.isEmpty() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
-            reactor.view().newest().members().forEach(member -> send(member.address(), new Gossip.ShortShards(shards)));
+    public void noteOwnDisk(boolean isShort) {
+        if (saved != null) {
+            diskNews.announceOwn(isShort);
         }
     }
 
@@ -227,12 +214,8 @@ public final class Membership {
                     locator.receive(saved, from, news);
                 }
             }
-            case Gossip.ShortOfDisk(String node) ->
-                reactor.view().shortDisks().note(node, reactor.loop().nowMs());
-            case Gossip.ShortShards(List<Integer> shards) ->
-                shards.forEach(shard -> reactor.view()
-                        .shortDisks()
-                        .noteShard(shard, reactor.loop().nowMs()));
+            case Gossip.ShortOfDisk news -> diskNews.hear(news);
+            case Gossip.ShortShards news -> diskNews.hear(news);
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());

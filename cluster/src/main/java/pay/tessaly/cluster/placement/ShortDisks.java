@@ -17,8 +17,8 @@ public final class ShortDisks {
     private final Map<Integer, Long> shardsHeardMs = new ConcurrentHashMap<>();
     private final Set<Integer> toAnnounce = ConcurrentHashMap.newKeySet();
 
-    public void note(String node, long nowMs) {
-        heardMs.put(node, nowMs);
+    public void note(String node, boolean isShort, long nowMs) {
+        heardMs.compute(node, (_, _) -> isShort ? nowMs : null);
     }
 
     /** From the shard's leader on this node, for as long as {@link #areNeededBy} holds. Only it knows who is out. */
@@ -32,8 +32,8 @@ public final class ShortDisks {
         return shards;
     }
 
-    public void noteShard(int shard, long nowMs) {
-        shardsHeardMs.put(shard, nowMs);
+    public void noteShard(int shard, boolean isShort, long nowMs) {
+        shardsHeardMs.compute(shard, (_, _) -> isShort ? nowMs : null);
     }
 
     /** Whether the leader of any of these has lately said that it needs such a disk. */

@@ -109,6 +109,21 @@ class UnfitHostTest {
                 .containsOnly(202);
     }
 
+    @Test
+    void checkoutsAreAcceptedAsSoonAsThereIsRoomAgain() {
+        World three = new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
+        three.found();
+        List.of("n1", "n2").forEach(name -> three.machine(name).disk().setNearlyFull(true));
+        assertThat(submit(three, three.machine("n0"), "short")).isEqualTo(429);
+
+        List.of("n1", "n2").forEach(name -> three.machine(name).disk().setNearlyFull(false));
+        time.passMs(2000);
+        List<Reply> replies = new ArrayList<>();
+        three.client().call(three.machine("n0"), "PUT", "/v1/checkouts/c", ORDER, replies::add);
+        time.passMs(1000);
+        assertThat(replies).map(Reply::status).containsExactly(202);
+    }
+
     private int submit(World cluster, Machine at, String id) {
         time.passMs(20_000);
         List<Reply> replies = new ArrayList<>();
