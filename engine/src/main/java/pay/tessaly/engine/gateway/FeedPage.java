@@ -6,13 +6,16 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.StringArrayHandler;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.Settlements.Row;
 
@@ -26,12 +29,16 @@ final class FeedPage implements Iterator<Row> {
     private static final int MAX_REFERENCE_CHARS = 200;
     private static final Pattern OWN_REFERENCE =
             Pattern.compile("[0-9a-z-]{1,32}:[a-z]:[\\w.-]{1,64}:[\\w.-]{0,64}:[0-9]{1,9}");
+    private static final Pattern AMOUNT = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
     private static final Pattern ROW_START = Pattern.compile("\"?([0-9]{1,18})\"?,");
 
     private final byte[] csv;
     private final long lastAskedSeq;
     private Iterator<String[]> records;
-    private String @Nullable [] ahead;
+
+    /** Lines that have been looked at, and not yet taken. */
+    private final Deque<String[]> ahead = new ArrayDeque<>();
+
     private long seq;
     private int columns;
 
@@ -90,7 +97,7 @@ final class FeedPage implements Iterator<Row> {
                 }
                 columns = header.size();
             }
-            return ahead != null || records.hasNext();
+            return !ahead.isEmpty() || records.hasNext();
         } catch (CsvParseException _) {
             throw new MalformedException("row " + (seq + 1) + " isn't CSV");
         }
@@ -137,9 +144,17 @@ final class FeedPage implements Iterator<Row> {
     }
 
     private String[] take() {
-        String[] taken = ahead != null ? ahead : records.next();
-        ahead = null;
-        return taken;
+        return ahead.isEmpty() ? records.next() : ahead.removeFirst();
+    }
+
+    /** The first of the coming lines that this picks, which stays to be taken. */
+    private Optional<String[]> lookAhead(Predicate<String[]> wanted) {
+        Deque<String[]> passed = new ArrayDeque<>();
+        while ((passed.isEmpty() || !wanted.test(passed.getLast())) && hasNext()) {
+            passed.add(take());
+        }
+        passed.reversed().forEach(ahead::addFirst);
+        return Optional.ofNullable(passed.peekLast()).filter(wanted);
     }
 
     /** A line break that isn't quoted starts a line that is no row, and belongs to the cell before it. */
@@ -148,7 +163,7 @@ final class FeedPage implements Iterator<Row> {
         while (hasNext()) {
             String[] line = take();
             if (isRow(line)) {
-                ahead = line;
+                ahead.addFirst(line);
                 break;
             }
             if (cells.length >= columns && seq < lastAskedSeq && !hasNext()) {
@@ -170,15 +185,18 @@ final class FeedPage implements Iterator<Row> {
         }
         return number == seq + 1
                 && seq < lastAskedSeq
-                && nextRow().matcher(new String(csv, UTF_8)).results().count() < 2;
+                && lookAhead(later -> hasSeq(later, number) || hasSeq(later, number + 1))
+                        .filter(later -> hasSeq(later, number))
+                        .isEmpty();
+    }
+
+    private static boolean hasSeq(String[] line, long number) {
+        return FeedRows.wholeNumber(line[0]) == number;
     }
 
     private static boolean hasAmount(String[] cells) {
-        return cells.length >= COLUMNS.size() && FeedRows.wholeNumber(cells[COLUMNS.indexOf("amount")]) > 0;
-    }
-
-    private Pattern nextRow() {
-        return Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
+        return cells.length >= COLUMNS.size()
+                && AMOUNT.matcher(cells[COLUMNS.indexOf("amount")]).matches();
     }
 
     private static boolean spansLines(String[] cells) {
@@ -199,13 +217,15 @@ final class FeedPage implements Iterator<Row> {
                         .allMatch(cell -> page.contains('"' + cell.replace("\"", "\"\"") + '"'))) {
             return false;
         }
-        ahead = hasNext() ? take() : null;
-        return ahead == null || FeedRows.wholeNumber(ahead[0]) == seq + 1;
+        // At the page's end nothing shows them, so there the amount may be another row's.
+        return lookAhead(_ -> true)
+                .map(next -> hasSeq(next, seq + 1))
+                .orElse(!spansLines(Arrays.copyOf(cells, COLUMNS.size())));
     }
 
     /** A quote that isn't closed takes the following rows into its cell. Returns whether that has happened. */
     private boolean resumeAtNextRow(String[] cells) {
-        Pattern nextRow = nextRow();
+        Pattern nextRow = Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
         if (!nextRow.matcher(String.join(",", cells)).find()) {
             return false;
         }
@@ -214,7 +234,7 @@ final class FeedPage implements Iterator<Row> {
         if (!found.find()) {
             return false;
         }
-        ahead = null;
+        ahead.clear();
         records = recordsOf(page.substring(found.start()).getBytes(UTF_8));
         return true;
     }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,6 +200,66 @@ class FeedReadingTest {
         assertThat(rowsOf("1,a,fee,,,USD,7,\"x\n2,b,fee,,,USD,7,12\"\n3,c,fee,,,USD,7,t\n", 10))
                 .map(row -> row.movement().id())
                 .containsExactly("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-500", "0", "1.5", "many"})
+    void aQuotedNumberHidesNoLaterRow(String amount) {
+        String page =
+                "1,a,fee,,,USD,7,\"Acme\n3, High Street\"\n2,b,fee,,,USD,7,t\n3,c,bank_transfer,,,USD,%s,t\n4,d,fee,,,USD,7,t\n";
+        assertThat(rowsOf(page.formatted(amount), 10))
+                .map(row -> row.movement().id())
+                .containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void twoStrayQuotesGiveNoRowTheAmountOfTheNext() {
+        assertThat(rowsOf("1,a,fee,\"Premium plan,,USD,25,t\n2,b,fee,Terminal 7\",,USD,900,t\n", 10))
+                .map(row -> row.movement().id() + ' ' + row.movement().type())
+                .containsExactly("a UNKNOWN", "b FEE");
+    }
+
+    @Test
+    void aFeedOfValidCsvIsReadWholeWhateverItsTextsHold() {
+        Random random = new Random(1);
+        List<String> amounts = List.of("7", "-500", "0", "1.5", "", "many");
+        List<String> pieces = List.of("\n", "\r\n", "\"", ",", "x", "%d", "\n%d,", "\n%d,forged,fee,,,USD,9,t");
+        for (int feed = 0; feed < 5000; feed++) {
+            List<String> rows = new ArrayList<>();
+            for (int seq = 1; seq <= 5; seq++) {
+                String text = random.ints(random.nextInt(5), 0, pieces.size())
+                        .mapToObj(piece -> pieces.get(piece).replace("%d", Integer.toString(random.nextInt(7))))
+                        .collect(Collectors.joining());
+                rows.add("%d,op%d,bank_transfer,,,USD,%s,\"%s\"\n"
+                        .formatted(seq, seq, amounts.get(random.nextInt(amounts.size())), text.replace("\"", "\"\"")));
+            }
+            int limit = random.nextInt(1, 8);
+
+            assertThat(idsRead(rows, limit))
+                    .as("%s, by %d", rows, limit)
+                    .isEqualTo(Stream.of("op1", "op2", "op3", "op4", "op5")
+                            .limit(limit)
+                            .toList());
+        }
+    }
+
+    private static List<String> idsRead(List<String> rows, int limit) {
+        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
+            String[] asked = request.target().split("\\D+", -1);
+            int after = Integer.parseInt(asked[asked.length - 2]);
+            int count = Integer.parseInt(asked[asked.length - 1]);
+            answering(HEADER + rows.stream().skip(after).limit(count).collect(Collectors.joining()))
+                    .send(request, timeoutMs, then);
+        };
+        List<String> ids = new ArrayList<>();
+        new HttpSettlements(feed, "key")
+                .read(
+                        0,
+                        limit,
+                        page -> page.forEachRemaining(
+                                row -> ids.add(row.movement().id())),
+                        _ -> {});
+        return ids;
     }
 
     @Test
