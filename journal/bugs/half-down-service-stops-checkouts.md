@@ -10,6 +10,6 @@
 
 **What failed.** The first version asked only that checkouts be refused a quarter as often as the service. But calls that come in bursts meet a full gateway far more often than checkouts do, and `payout-run` failed in 5 seeds of 9. So any refusals of checkouts beyond strays now count for a minute. The reads of shoppers are left out, since `waiting-crowd` failed with them: their repeats piled up before the limit came.
 
-**Cost.** A run that overloads the gateway brings the limit later, once checkouts are refused too. In nine seeds of `payout-run`, 4.4% of the calls were refused, against 2.4%. Each node still counts on 30 calls a second, so refunds at a service that takes under 4 a second from it can be over a minute late.
+**Cost.** A run that overloads the gateway brings the limit later, once checkouts are refused too. In nine seeds of `payout-run`, 4.4% of the calls were refused, against 2.4%. Each node still counted on 30 calls a second, which [made refunds late](limited-refunds-wait-minutes.md).
 
 **Tests.** `StuckPaymentsTest.aServiceThatRefusesMostCallsStopsNoCheckout` and `aLimitOnRefundsAloneSlowsOnlyRefunds`.

@@ -266,6 +266,12 @@ final class AdaptiveRateLimit {
         return now.refusedShare < (before.refusedShare + shareIfFull) / 2;
     }
 
+    /** For when the refusals have turned out to be one service's own. */
+    void lift() {
+        usualShare = 0;
+        lift(0);
+    }
+
     private void lift(double share) {
         perS = Double.POSITIVE_INFINITY;
         sinceSwitchMs = 0;

@@ -3,6 +3,7 @@ package pay.tessaly.engine.admission;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -32,6 +33,9 @@ public final class CallCounts {
 
     /** The priorities of services that have refused a call for a reason of their own. */
     final Set<Priority> refusingAlone = EnumSet.noneOf(Priority.class);
+
+    /** The services that refuse alone, and have taken a call that they refused before. */
+    final Set<Service> slow = new HashSet<>();
 
     int checkoutsTaken;
     int checkoutsRefused;
@@ -84,6 +88,10 @@ public final class CallCounts {
     public void refusedAlone(Priority priority, long tookMs) {
         refusingAlone.add(priority);
         answered(tookMs);
+    }
+
+    public void provedSlow(Service service) {
+        slow.add(service);
     }
 
     /** An authorization or a capture was taken or refused. This is besides the other counts. */

@@ -4,6 +4,8 @@ package pay.tessaly.engine.admission;
  * How the gateway has lately treated one node's authorizations and captures. A gateway that is full refuses some of them too. So
  * a {@link Service} that is refused often while they hardly are has trouble or a limit of its own, and fewer checkouts wouldn't
  * help it.
+ *
+ * <p>A few refusals may be a full gateway or strays. They count as the first, until a low limit has failed to help the service.
  */
 final class CheckoutRefusals {
     /** More refusals than both of these are no strays. Calls that come in bursts meet a full gateway far more often than checkouts do. */
@@ -17,10 +19,22 @@ final class CheckoutRefusals {
     /** A service that is refused less often than this gets through, and holds nothing up. */
     private static final double MIN_OWN_SHARE = 0.25;
 
+    /** Strays often come close together by chance. These many deviations above their usual share are no chance. */
+    private static final double DEVIATIONS = 3;
+
+    private static final double USUAL_OVER_CALLS = 100;
+
+    /** A long overload becomes usual too, so a service must be refused this many times as often. */
+    private static final double TIMES_USUAL = 4;
+
     private final DecayingRate calls = new DecayingRate(3000);
     private final DecayingRate refused = new DecayingRate(3000);
     private volatile long takenUntilMs = Long.MIN_VALUE;
     private volatile long refusedUntilMs = Long.MIN_VALUE;
+    private double usualShare;
+
+    /** Until then, refusals that chance explains are strays. */
+    private long straysUntilMs = Long.MIN_VALUE;
 
     void pass(long elapsedMs) {
         calls.pass(elapsedMs);
@@ -33,8 +47,39 @@ final class CheckoutRefusals {
         if (takenNow > 0) {
             takenUntilMs = nowMs + TAKEN_TELLS_FOR_MS;
         }
-        if (refusedNow > 0 && refused.count() > Math.max(STRAY_CALLS, STRAY_SHARE * calls.count())) {
+        int callsNow = takenNow + refusedNow;
+        usualShare += (refusedNow - usualShare * callsNow) / Math.max(USUAL_OVER_CALLS, callsNow);
+        double mostStrays = nowMs < straysUntilMs ? mostByChance() : Math.max(STRAY_CALLS, STRAY_SHARE * calls.count());
+        if (refusedNow > 0 && refused.count() > mostStrays) {
             refusedUntilMs = nowMs + REFUSED_TELLS_FOR_MS;
+        }
+        if (usualShare > MIN_OWN_SHARE) {
+            straysUntilMs = Long.MIN_VALUE;
+        }
+    }
+
+    private double mostByChance() {
+        double expected = Math.max(STRAY_SHARE, usualShare) * calls.count();
+        return STRAY_CALLS + expected + DEVIATIONS * Math.sqrt(expected);
+    }
+
+    /** A low limit has left a service refused this often. Returns whether that newly shows the checkouts' refusals to be strays. */
+    boolean takeForStrays(double refusedShare, long nowMs) {
+        if (nowMs >= refusedUntilMs
+                || nowMs >= takenUntilMs
+                || refusedShare < Math.max(MIN_OWN_SHARE, TIMES_USUAL * usualShare)
+                || refused.count() > mostByChance()) {
+            return false;
+        }
+        refusedUntilMs = Long.MIN_VALUE;
+        straysUntilMs = nowMs + REFUSED_TELLS_FOR_MS;
+        return true;
+    }
+
+    /** A service is still refused alone. */
+    void keepVerdict(long nowMs) {
+        if (nowMs < straysUntilMs) {
+            straysUntilMs = nowMs + REFUSED_TELLS_FOR_MS;
         }
     }
 

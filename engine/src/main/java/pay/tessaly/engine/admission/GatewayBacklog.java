@@ -4,7 +4,9 @@ import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
 import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
 final class GatewayBacklog {
@@ -17,6 +19,12 @@ final class GatewayBacklog {
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
+    /** What a slow service may have open, however few it takes. */
+    private static final double MIN_SLOW_CALLS = 6;
+
+    /** It settles few calls, so its pace is taken over a longer time. */
+    private static final double SLOW_PACE_WINDOW_MS = 5000;
+
     private static final long ALONE_FOR_MS = 30_000;
     private static final double PEAK_WINDOW_MS = 100_000;
     private static final int AVERAGE_OVER_CALLS = 50;
@@ -24,12 +32,16 @@ final class GatewayBacklog {
     private final CallCounts totals = new CallCounts();
 
     /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
-    private final List<DecayingRate> reserved = rateOfEach();
+    private final List<DecayingRate> reserved = rateOfEach(1000);
 
-    private final List<DecayingRate> settledOf = rateOfEach();
+    private final List<DecayingRate> settledOf = rateOfEach(1000);
+    private final List<DecayingRate> settledLonger = rateOfEach(SLOW_PACE_WINDOW_MS);
 
     /** By priority, for how much longer the pace of other calls says nothing of it. */
     private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
+
+    /** For how much longer each service counts as slow: it refuses alone, but isn't down. */
+    private final Map<Service, Long> slowForMs = new HashMap<>();
 
     private final DecayingRate settled = new DecayingRate(1000);
     private final DecayingRate peakSettled = new DecayingRate(PEAK_WINDOW_MS);
@@ -37,13 +49,16 @@ final class GatewayBacklog {
     private double callsPerCheckout = 5;
     private int checkoutsSeen;
 
-    private static List<DecayingRate> rateOfEach() {
-        return Priority.OPERATIONS.stream().map(_ -> new DecayingRate(1000)).toList();
+    private static List<DecayingRate> rateOfEach(double windowMs) {
+        return Priority.OPERATIONS.stream().map(_ -> new DecayingRate(windowMs)).toList();
     }
 
     void pass(long elapsedMs) {
         settledOf.forEach(each -> each.pass(elapsedMs));
+        settledLonger.forEach(each -> each.pass(elapsedMs));
         Arrays.setAll(aloneForMs, each -> aloneForMs[each] - elapsedMs);
+        slowForMs.replaceAll((_, leftMs) -> leftMs - elapsedMs);
+        slowForMs.values().removeIf(leftMs -> leftMs <= 0);
         settled.pass(elapsedMs);
         reserved.forEach(each -> each.pass(elapsedMs));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
@@ -57,10 +72,12 @@ final class GatewayBacklog {
         for (Priority each : Priority.OPERATIONS) {
             reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]);
             settledOf.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
+            settledLonger.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
             if (counts.refusingAlone.contains(each)) {
                 aloneForMs[each.ordinal()] = ALONE_FOR_MS;
             }
         }
+        counts.slow.forEach(each -> slowForMs.put(each, ALONE_FOR_MS));
         settled.add(counts.settled);
         peakSettled.set(Math.max(peakSettled.perS(), settled.perS()));
         latencyS +=
@@ -130,6 +147,12 @@ final class GatewayBacklog {
         return aloneForMs[priority.ordinal()] > 0;
     }
 
+    boolean isSlow(Priority priority, int place) {
+        return place == Service.ANY_PLACE
+                ? slowForMs.keySet().stream().anyMatch(each -> each.priority() == priority)
+                : slowForMs.containsKey(new Service(place, priority));
+    }
+
     /**
      * How many more calls of this priority could open, and wait no longer than {@code waitS} if the gateway turned out to
      * take no more than it does now. This is a slow start: it grows as the calls settle.
@@ -138,5 +161,12 @@ final class GatewayBacklog {
         DecayingRate pace = isRefusedAlone(priority) ? settledOf.get(priority.ordinal()) : settled;
         return Math.max(MIN_PACE_PER_S, pace.perS()) * (latencyS + waitS)
                 - calls(priority, totals.open(priority, ACTIVE));
+    }
+
+    /** The same for a {@link #isSlow slow} service, which has shown how little it takes. */
+    double slowWindow(Priority priority, int place, double waitS) {
+        // It often seems down for a while, and the calls that this leaves overdue still need its turns.
+        return Math.max(MIN_SLOW_CALLS, settledLonger.get(priority.ordinal()).perS() * (latencyS + waitS))
+                - calls(priority, totals.open(priority, ACTIVE) + overdue(priority, place));
     }
 }

@@ -37,6 +37,12 @@ public final class GatewayCapacity {
     /** New shoppers get this share however many wait, since those may all have walked away. */
     private static final double CROWDED_SHARE = 0.05;
 
+    /** If a limit this low leaves one service refused far more often than checkouts, the gateway isn't full. */
+    private static final double VAIN_PER_S = 8;
+
+    /** The same goes for a limit that holds checkouts up, and leaves the service with this share refused. */
+    private static final double VAIN_SHARE = 0.5;
+
     private static final long DRAIN_MS = 5;
     private static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
 
@@ -111,6 +117,9 @@ public final class GatewayCapacity {
         backlog.add(counts);
         callTokens.take(-counts.unsent);
         checkoutRefusals.observe(counts.checkoutsTaken, counts.checkoutsRefused, nowMs);
+        if (!counts.refusingAlone.isEmpty()) {
+            checkoutRefusals.keepVerdict(nowMs);
+        }
         if (bursts.observe(counts.sent, counts.refused)) {
             limit.metBurst(bursts.perS());
         }
@@ -120,7 +129,25 @@ public final class GatewayCapacity {
 
     /** Whether a service that refuses this share of its calls does so for a reason of its own, and not for the gateway's rate. */
     public boolean refusesAlone(double refusedShare, long nowMs) {
+        if (limited) {
+            liftIfVain(refusedShare, nowMs);
+        }
         return checkoutRefusals.areFarBelow(refusedShare, nowMs);
+    }
+
+    private synchronized void liftIfVain(double refusedShare, long nowMs) {
+        advance(nowMs);
+        boolean isLow = limit.learnedPerS() < VAIN_PER_S
+                || (refusedShare >= VAIN_SHARE && waitS(Priority.AUTHORIZATION) > MAX_WAIT_S / 2);
+        if (limit.isOn() && isLow && checkoutRefusals.takeForStrays(refusedShare, nowMs)) {
+            limit.lift();
+            publish();
+        }
+    }
+
+    /** Whether a service that refuses alone has lately taken calls that it refused before. */
+    public synchronized boolean isSlow(Service service) {
+        return backlog.isSlow(service.priority(), service.place());
     }
 
     /** The nodes time their {@link JointTrial joint trials} by it. */
@@ -169,7 +196,7 @@ public final class GatewayCapacity {
             advance(nowMs);
             String why = whyClosed(priority, place);
             if (why == null) {
-                why = whyTooLate(priority, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
+                why = whyTooLate(priority, place, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
             }
             if (why == null) {
                 backlog.reserve(priority, calls);
@@ -239,14 +266,17 @@ public final class GatewayCapacity {
                 : null;
     }
 
-    private @Nullable String whyTooLate(Priority priority, int calls, double allowedS) {
+    private @Nullable String whyTooLate(Priority priority, int place, int calls, double allowedS) {
         if (priority == Priority.AUTHORIZATION) {
             // Captures that were taken before the limit was known delay checkouts, but don't keep them out.
             double behindOthersS = waitS(priority) - waitS(Priority.CAPTURE);
             return behindOthersS > MAX_WAIT_S || waitS(priority) > allowedS ? AT_RATE_LIMIT : null;
         }
         // Half, since other nodes may be counting on the same capacity.
-        if (goesByPace(priority) && backlog.window(priority, allowedS / 2) <= 0) {
+        double window = backlog.isSlow(priority, place)
+                ? backlog.slowWindow(priority, place, allowedS / 2)
+                : backlog.window(priority, allowedS / 2);
+        if (goesByPace(priority) && window <= 0) {
             return "the card gateway has yet to show that it takes more";
         }
         if (!limit.isOn()) {

@@ -37,6 +37,11 @@ public final class GatewayScheduler {
     /** A void or reversal that has been declined this often ranks with the polls. */
     private static final int PROMPT_ATTEMPTS = 8;
 
+    /** A call that has made this many requests has waited about 15 s. */
+    private static final int UNLUCKY_REQUESTS = 9;
+
+    private static final long UNLUCKY_PAUSE_MS = 1000;
+
     private final Loop loop;
     private final Gateway gateway;
     private final int places;
@@ -195,8 +200,9 @@ public final class GatewayScheduler {
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = loop.nowMs() - askedMs;
         meters.called(gatewayResult.result(), tookMs);
-        if (gatewayResult instanceof GatewayResult.Throttled) {
+        if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, tookMs);
+            hurryIfUnlucky(inFlightCall, retryAfterMs);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
@@ -212,6 +218,7 @@ public final class GatewayScheduler {
                 counts().checkoutCall(true);
             }
             if (!refusing.isEmpty() && inFlightCall.showsServiceUp(gatewayResult)) {
+                noteIfSlow(inFlightCall, gatewayResult);
                 // An error frees the calls that wait, but a service that makes nothing may well be down.
                 int refusals = refusing.took(askedOf(inFlightCall));
                 counts().refused(gatewayResult.isOperation() ? refusals : 0);
@@ -222,6 +229,29 @@ public final class GatewayScheduler {
                 authorized += decided.succeeded() ? 1 : 0;
                 declined += decided.succeeded() ? 0 : 1;
             }
+        }
+    }
+
+    /** A service that is down takes nothing, and one that refuses certain calls never takes those. */
+    private void noteIfSlow(InFlightCall inFlightCall, GatewayResult answer) {
+        Service asked = askedOf(inFlightCall);
+        if (asked.priority().isTransfer()
+                && answer.isOperation()
+                && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED
+                && capacity.refusesAlone(refusing.refusedShare(asked), loop.nowMs())) {
+            counts().provedSlow(asked);
+        }
+    }
+
+    /** A slow service takes whichever call comes next. New calls pause least, so without this an old one could lose for minutes. */
+    private void hurryIfUnlucky(InFlightCall inFlightCall, long retryAfterMs) {
+        int requests = inFlightCall.progress().requests();
+        if (requests >= UNLUCKY_REQUESTS && capacity.isSlow(askedOf(inFlightCall))) {
+            loop.schedule(retryAfterMs + loop.random().nextLong(UNLUCKY_PAUSE_MS / 2, UNLUCKY_PAUSE_MS), () -> {
+                if (inFlightCall.progress().requests() == requests) {
+                    inFlightCall.hurry();
+                }
+            });
         }
     }
 

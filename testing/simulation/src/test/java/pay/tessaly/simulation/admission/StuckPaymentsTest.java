@@ -2,6 +2,7 @@ package pay.tessaly.simulation.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,17 @@ class StuckPaymentsTest extends ShopWorld {
         shop.expectAccepted(0.99, 30, 50_000, "while most of " + service + " is refused");
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.02, 0.05, 0.1})
+    void straysDoNotLetAHalfDownServiceStopCheckouts(double strays) {
+        shop.creditSellers(3000);
+        answer(request -> time.chance(request.target().equals("/v1/payouts") ? 0.7 : strays), 503);
+        shop.sell(10, 15_000);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+
+        shop.expectAccepted(0.97, 10, 90_000, "among strays, while most payouts are refused");
+    }
+
     @Test
     void errorsAmongTheRefusalsOfPayoutsStopNoCheckout() {
         shop.creditSellers(500);
@@ -117,17 +129,7 @@ class StuckPaymentsTest extends ShopWorld {
     @Test
     void aLimitOnRefundsAloneSlowsOnlyRefunds() {
         shop.sell(100, 10_000);
-        long[] nextMs = {0};
-        answer(
-                request -> {
-                    if (!request.target().equals("/v1/refunds")) {
-                        return false;
-                    }
-                    boolean tooSoon = time.nowMs() < nextMs[0];
-                    nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + 125;
-                    return tooSoon;
-                },
-                429);
+        takeOneRefundEvery(125);
         List<Reply> refunds =
                 shop.startJob(900, 20, i -> new Shop.Call("PUT", refundOf(i), "{\"seller\": \"s0\", \"amount\": 10}"));
         shop.expectAccepted(0.99, 60, 30_000, "while refunds are at their limit");
@@ -135,6 +137,45 @@ class StuckPaymentsTest extends ShopWorld {
 
         shop.expectAccepted(0.99, 10, 110_000, "while refunds drain");
         shop.expectAll(900, StuckPaymentsTest::refundOf, "succeeded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {333, 1000})
+    void refundsAreAcceptedOnlyAsFastAsTheirOwnLimitTakesThem(int everyMs) {
+        shop.sell(100, 20_000);
+        takeOneRefundEvery(everyMs);
+        List<String> late = new ArrayList<>();
+        List<String> made = new ArrayList<>();
+        for (int i = 0; i < 1800; i++) {
+            String path = refundOf(i);
+            Runnable check = () -> world.client()
+                    .call("GET", path, "", read -> (read.text("status").equals("succeeded") ? made : late).add(path));
+            time.afterMs(
+                    5000 + 50L * i,
+                    () -> world.client().call("PUT", path, "{\"seller\": \"s0\", \"amount\": 10}", reply -> {
+                        if (reply.isSuccess()) {
+                            time.afterMs(60_000, check);
+                        }
+                    }));
+        }
+        shop.expectAccepted(0.99, 5, 160_000, "while refunds are at their limit");
+
+        assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
+        assertThat(made).hasSizeGreaterThan(60_000 / everyMs);
+    }
+
+    private void takeOneRefundEvery(long everyMs) {
+        long[] nextMs = {0};
+        answer(
+                request -> {
+                    if (!request.target().equals("/v1/refunds")) {
+                        return false;
+                    }
+                    boolean tooSoon = time.nowMs() < nextMs[0];
+                    nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + everyMs;
+                    return tooSoon;
+                },
+                429);
     }
 
     private static String refundOf(int checkout) {
