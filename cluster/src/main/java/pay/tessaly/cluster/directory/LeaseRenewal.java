@@ -55,9 +55,7 @@ final class LeaseRenewal {
     /** @param askedMs empty if no majority has answered lately */
     void onMajority(OptionalLong askedMs) {
         long nowMs = loop.nowMs();
-        boolean hasAnswered = askedMs.isPresent() && nowMs - askedMs.getAsLong() <= 2 * SettingsLease.DURATION_MS;
-        lease.noteMajority(hasAnswered, nowMs);
-        if (!hasAnswered) {
+        if (!isRecent(askedMs)) {
             settledAtMs = Long.MAX_VALUE;
             return;
         }
@@ -65,6 +63,10 @@ final class LeaseRenewal {
         if (!isBehind() && (lease.isValid(nowMs) || askedMs.getAsLong() >= settledAtMs)) {
             lease.renew(askedMs.getAsLong(), nowMs);
         }
+    }
+
+    boolean isRecent(OptionalLong askedMs) {
+        return askedMs.isPresent() && loop.nowMs() - askedMs.getAsLong() <= 2 * SettingsLease.DURATION_MS;
     }
 
     /** Whether the directory's last answer named a version that this node still lacks. */

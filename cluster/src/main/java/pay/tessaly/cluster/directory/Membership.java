@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,6 +134,11 @@ public final class Membership {
             clocks.tick(peers).forEach(this::ping);
             monitor.tick(peers.sample());
             renewByPeers();
+            reactor.view()
+                    .settings()
+                    .noteMajority(
+                            hearsMost(peers.sample()) || hearsMostHosts(),
+                            reactor.loop().nowMs());
             if (locator.tick(saved, heartbeats.isAnswered())) {
                 follow(saved);
             }
@@ -154,6 +162,20 @@ public final class Membership {
     private void renewByPeers() {
         boolean isListed = saved != null && reactor.view().newest().member(self.name()) != null;
         renewal.onMajority(isListed ? monitor.majorityAskedMs(peers.sample()) : OptionalLong.empty());
+    }
+
+    private boolean hearsMost(List<String> sample) {
+        return sample.isEmpty() || renewal.isRecent(monitor.majorityAskedMs(sample));
+    }
+
+    /** A member without replicas may have been stopped for good. */
+    private boolean hearsMostHosts() {
+        Placement placement = reactor.view().newest();
+        Set<String> hosts = placement.shards().stream()
+                .flatMap(shard ->
+                        IntStream.range(0, shard.replicas()).mapToObj(each -> placement.address(shard.id(), each)))
+                .collect(Collectors.toSet());
+        return hearsMost(peers.sample().stream().filter(hosts::contains).toList());
     }
 
     public SettingsReach reach() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -47,14 +48,14 @@ final class LeadershipTransfer {
         if (departure.hasBegun()) {
             return leave(placement, group, busy);
         }
-        if (isIsolated(2 * ISOLATION_MS)) {
-            long nowMs = reactor.loop().nowMs();
-            return keepingUp(placement, group)
-                    .filter(other -> nowMs >= unwillingUntilMs.getOrDefault(other, nowMs))
-                    .findFirst()
-                    .orElse(Shard.NO_REPLICA_ID);
-        }
-        return reactor.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy);
+        long nowMs = reactor.loop().nowMs();
+        Optional<Integer> reachable = isIsolated(2 * ISOLATION_MS)
+                ? keepingUp(placement, group)
+                        .filter(other -> nowMs >= unwillingUntilMs.getOrDefault(other, nowMs))
+                        .findFirst()
+                : Optional.empty();
+        return reachable.orElseGet(
+                () -> reactor.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy));
     }
 
     /** Whether the peers must be told not to hand the shard to this replica. */
@@ -64,7 +65,8 @@ final class LeadershipTransfer {
 
     void onUnwilling(int other, Shard shard) {
         unwillingUntilMs.put(other, reactor.loop().nowMs() + ISOLATION_MS);
-        if (other == shard.preferred()) {
+        // Between two that are both isolated, the directory's choice stands.
+        if (other == shard.preferred() && !isIsolated(ISOLATION_MS)) {
             postponeHandBack();
         }
     }

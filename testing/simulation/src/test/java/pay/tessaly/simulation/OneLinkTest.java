@@ -71,6 +71,31 @@ class OneLinkTest {
         assertThat(termOf(shard)).isEqualTo(term);
     }
 
+    @Test
+    void membersThatWereDrainedAndStoppedIsolateNobody() {
+        settle(1);
+        for (String name : List.of("n3", "n4", "n5", "n6")) {
+            world.client().await("PUT", "/v1/cluster/nodes/" + name + "/drain", "");
+            assertThat(time.passUntil(
+                            () -> world.placement().orElseThrow().shards().stream()
+                                    .noneMatch(shard -> shard.involves(name)),
+                            120_000))
+                    .isTrue();
+            time.passMs(5000);
+            world.machine(name).kill();
+        }
+        time.passMs(20_000);
+        world.machine("n1").kill();
+        world.machine("n1").start();
+        time.passMs(30_000);
+
+        assertThat(world.placement().orElseThrow().shards())
+                .allMatch(shard -> requireNonNull(world.machine(shard.node(shard.preferred()))
+                                .node()
+                                .inspect(shard.id()))
+                        .leading());
+    }
+
     private long termOf(Shard shard) {
         return requireNonNull(world.machine(shard.node(0)).node().inspect(shard.id()))
                 .term();
