@@ -8,6 +8,6 @@
 
 **Fix.** A cluster that was restored does so for good. Having `--finish` wait for the open runs was the other idea, but a hold on all can keep one open for days, and a run may also be started again later.
 
-**Cost.** In a cluster that was ever restored, each payout of a run takes two more searches, and waits while the gateway's search is down.
+**Cost.** In a cluster that was ever restored, each payout of a run takes one more search, and waits while the gateway's search is down.
 
 **Test.** `RepeatedRunTest`.

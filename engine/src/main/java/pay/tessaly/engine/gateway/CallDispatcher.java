@@ -93,6 +93,12 @@ public final class CallDispatcher {
         }
     }
 
+    /** Starts a call that this leader opened and held back. The next leader must no longer hear that it is unsent. */
+    public void startHeld(GatewayCall call) {
+        briefings.settled(call.ref());
+        start(call);
+    }
+
     InFlightCall startUnused(GatewayCall call) {
         int attemptsBefore = call.ref().attempt() - 1;
         InFlightCall inFlightCall = add(call, CallSafety.Origin.NOBODY, 0);

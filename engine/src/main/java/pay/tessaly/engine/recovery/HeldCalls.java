@@ -90,6 +90,13 @@ final class HeldCalls {
                         call, result.operations(), () -> call.equals(held.get(ref)), () -> handOver(call));
                 return;
             }
+            if (result.operations().isEmpty()
+                    && !inherited.contains(ref)
+                    && RecoveryStage.of(reactor.view().placement()) == RecoveryStage.LIVE) {
+                settled(ref);
+                dispatcher.startHeld(call);
+                return;
+            }
             if (!result.operations().isEmpty() || hasResumed()) {
                 handOver(call);
                 return;

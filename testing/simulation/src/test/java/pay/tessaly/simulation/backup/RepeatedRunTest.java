@@ -2,6 +2,7 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -52,6 +53,23 @@ class RepeatedRunTest {
                 .isEqualTo("completed");
         assertThat(shop.payable("a")).isZero();
         shop.assertBooksAgree();
+    }
+
+    @Test
+    void aNewRunsRejectedPayoutFailsOnceTheRestoreIsFinished() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+        shop.refuse("/v1/payouts", 422);
+        run("monday");
+        shop.world.time().passMs(55_000);
+
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/run-monday", "").text("status"))
+                .isEqualTo("failed");
+        assertThat(shop.call("GET", "/v1/payout-runs/monday", "").text("status"))
+                .isEqualTo("completed");
     }
 
     private void run(String id) {
