@@ -13,13 +13,15 @@ import pay.tessaly.engine.gateway.Settlements;
 final class BareFailures {
     private static final long PAUSE_MS = 2000;
 
-    /** Payments in doubt wait for the feed. So after this many failures in a row, each row gets one try, and else stays as it is. */
+    /** Payments in doubt wait for the feed. So after this many failures in a row, each row of a lane gets one try, and else stays as it is. */
     private static final int MAX_FAILURES = 8;
+
+    private static final int MAX_LANES = 32;
 
     private final List<Settlements.Row> rows;
     private final References references;
     private final ArrayDeque<Integer> places = new ArrayDeque<>();
-    private int failures;
+    private int lanes;
 
     /** @param rows they are changed in place */
     BareFailures(List<Settlements.Row> rows, References references) {
@@ -37,30 +39,39 @@ final class BareFailures {
         return places.isEmpty();
     }
 
-    /** Runs on the reactor, with one request at a time. */
+    /** Runs on the reactor. Each lane has one request at a time. */
     void complete(Settlements gateway, Loop loop, Runnable done) {
-        if (places.isEmpty()) {
-            done.run();
+        lanes = Math.min(MAX_LANES, places.size());
+        for (int left = lanes; left > 0; left--) {
+            readNext(gateway, loop, 0, done);
+        }
+    }
+
+    private void readNext(Settlements gateway, Loop loop, int failures, Runnable done) {
+        Integer place = places.poll();
+        if (place == null) {
+            if (--lanes == 0) {
+                done.run();
+            }
             return;
         }
-        Runnable goOn = () -> complete(gateway, loop, done);
-        Settlements.Row row = rows.get(places.element());
+        Settlements.Row row = rows.get(place);
         gateway.readReference(
                 row.movement().id(),
                 reference -> {
-                    failures = 0;
-                    int place = places.remove();
                     if (references.parse(reference) != null) {
                         rows.set(place, new Settlements.Row(row.seq(), row.movement(), reference));
                     }
-                    loop.execute(goOn);
+                    loop.execute(() -> readNext(gateway, loop, 0, done));
                 },
                 () -> {
-                    if (++failures < MAX_FAILURES) {
-                        loop.schedule(PAUSE_MS, goOn);
+                    if (failures + 1 < MAX_FAILURES) {
+                        loop.schedule(PAUSE_MS, () -> {
+                            places.addFirst(place);
+                            readNext(gateway, loop, failures + 1, done);
+                        });
                     } else {
-                        places.remove();
-                        loop.execute(goOn);
+                        loop.execute(() -> readNext(gateway, loop, failures, done));
                     }
                 });
     }

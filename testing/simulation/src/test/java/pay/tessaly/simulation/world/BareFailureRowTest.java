@@ -2,7 +2,11 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +59,28 @@ class BareFailureRowTest extends DoubtWorld {
         listFailure(json(status, "{}"), 1_000_000);
 
         assertThat(causes()).containsExactly("unknown_row");
+    }
+
+    @Test
+    void manyAreReadSideBySide() {
+        String before = world.gateway().settlements();
+        String feed = before
+                + LongStream.range(0, 100)
+                        .mapToObj(row -> "%d,bare%d,capture_failure,,,USD,5,t\n"
+                                .formatted(before.lines().count() + row, row))
+                        .collect(Collectors.joining());
+        Set<String> read = new HashSet<>();
+        world.gateway().intercept(request -> {
+            if (!request.target().startsWith("/v1/operations/bare")) {
+                return pageOf(feed, request);
+            }
+            read.add(request.target());
+            return json(502, "");
+        });
+        assertThat(time.passUntil(() -> !read.isEmpty(), 10_000)).isTrue();
+        time.passMs(1000);
+
+        assertThat(read).hasSize(32);
     }
 
     @Test
