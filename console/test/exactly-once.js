@@ -201,6 +201,9 @@ export function exactlyOnceTests() {
     await page.getByLabel("Amount in USD").fill("3");
     await sleep(1000);
     await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: "0a1b2c3d" } }));
+    await page.route(/console-0a1b2c3d-1$/, (route) => route.abort(), { times: 1 });
+    await press("Pay out");
+    await see("didn't answer");
     await press("Pay out");
     await see("An earlier payout of $3.00 was made");
     await see("Nothing was sent");

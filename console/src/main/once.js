@@ -58,7 +58,7 @@ export class Once {
 
   /** What is answered while this dialog is open, in another, is news to this one. */
   #follow() {
-    [this.#history, this.#answered] = [session.history, this.#answeredIn(session.history)];
+    [this.#history, this.#answered, this.#number] = [session.history, this.#answeredIn(session.history), 0];
   }
 
   /** A tab can outlast its cluster, and reach the restored one at the same address. */
