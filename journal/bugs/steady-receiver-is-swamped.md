@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for events that hang](hanging-events-hold-up-the-rest.md) let a full window grow to 128, even while every answer came in time.
 
-**Fix.** It grows only once a request has timed out, or eight in a row have failed. [Growing after any failure](stray-500-swamps-steady-receiver.md) was too early. Going by a silence of a second wouldn't do: a receiver that answers in order is silent to each shard for most of its queue.
+**Fix.** It grows only once a request has timed out. [Growing after any failure](stray-500-swamps-steady-receiver.md) was too early. Going by a silence of a second wouldn't do: a receiver that answers in order is silent to each shard for most of its queue.
 
 **Cost.** The first 32 events that hang delay the next by up to 15 s.
 

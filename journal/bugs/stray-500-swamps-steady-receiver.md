@@ -8,4 +8,4 @@
 
 **Fix and cost** are in that file.
 
-**Test.** `WebhookDeliveryTest.aPromptFailureWidensNoWindow`. A first one, with a receiver that failed every tenth request, passed without the fix too.
+**Test.** `WebhookDeliveryTest.promptFailuresWidenNoWindow`. A first one, with a receiver that failed every tenth request, passed without the fix too.

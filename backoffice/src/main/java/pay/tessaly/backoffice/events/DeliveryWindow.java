@@ -60,7 +60,7 @@ final class DeliveryWindow {
         return hasRoom(false) || hasRoom(true);
     }
 
-    /** While the receiver seems down, it gets one retry at a time. Then, and after a timeout, first tries go on slowly beside requests that hang. */
+    /** While the receiver seems down, it gets one request at a time. After a timeout, first tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
         NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
@@ -69,11 +69,10 @@ final class DeliveryWindow {
                 || inFlight.size() >= IN_FLIGHT_PER_AHEAD * ahead) {
             return false;
         }
-        boolean isDown = failuresInARow >= FAILURES_WHEN_DOWN;
-        boolean keepsUp = isDown
+        boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
                 ? inFlight.isEmpty()
                 : inFlight.tailMap(newestAnswered).size() < (isRetry ? Math.min(ahead, retriesAhead) : ahead);
-        return keepsUp || (!isRetry && (isDown || lastHung) && loop.nowMs() >= lastSentMs + GAP_MS);
+        return keepsUp || (!isRetry && lastHung && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
     private boolean takesRetries() {

@@ -180,10 +180,11 @@ class WebhookDeliveryTest {
         assertThat(taken).hasSize(1);
     }
 
-    @Test
-    void aPromptFailureWidensNoWindow() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void promptFailuresWidenNoWindow(int failures) {
         world.receiveWebhooks((_, respond) -> {
-            if (++requests == 1) {
+            if (++requests <= failures) {
                 respond.accept(new Response(500, headers, new byte[0]));
             }
         });
@@ -193,7 +194,7 @@ class WebhookDeliveryTest {
             time.passMs(20);
         }
         int shards = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).size();
-        assertThat(requests).isBetween(32 * shards, 32 * shards + 2);
+        assertThat(requests).isBetween(failures + shards, 32 * shards + 2 * failures);
     }
 
     @Test
