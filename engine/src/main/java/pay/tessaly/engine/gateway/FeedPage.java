@@ -110,7 +110,7 @@ final class FeedPage implements Iterator<Row> {
         if (FeedRows.wholeNumber(cells[0]) != seq) {
             throw new MalformedException("row " + seq + ": its seq is out of order");
         }
-        boolean ranOn = spansLines(cells) && !isQuotedRightly(cells) && resumeAtNextRow(cells);
+        boolean ranOn = spansLines(cells) && hasRunOn(cells);
         if (!ranOn) {
             cells = withBrokenOffLines(cells);
         }
@@ -208,28 +208,24 @@ final class FeedPage implements Iterator<Row> {
         return false;
     }
 
-    /** Then whatever its cells hold is text. Two stray quotes can look so too, but the row after them isn't the next. */
-    private boolean isQuotedRightly(String[] cells) {
-        String page = new String(csv, UTF_8);
-        if (cells.length != columns
-                || !Arrays.stream(cells)
-                        .filter(cell -> cell.contains("\n"))
-                        .allMatch(cell -> page.contains('"' + cell.replace("\"", "\"\"") + '"'))) {
-            return false;
-        }
-        // At the page's end nothing shows them, so there the amount may be another row's.
-        return lookAhead(_ -> true)
-                .map(next -> hasSeq(next, seq + 1))
-                .orElse(!spansLines(Arrays.copyOf(cells, COLUMNS.size())));
-    }
-
-    /** A quote that isn't closed takes the following rows into its cell. Returns whether that has happened. */
-    private boolean resumeAtNextRow(String[] cells) {
+    /** A stray quote takes the following rows into its cell. Returns whether that may have happened. */
+    private boolean hasRunOn(String[] cells) {
         Pattern nextRow = Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
         if (!nextRow.matcher(String.join(",", cells)).find()) {
             return false;
         }
         String page = new String(csv, UTF_8);
+        if (isQuotedRightly(cells, page)) {
+            Optional<String[]> next = lookAhead(_ -> true);
+            // Two stray quotes look the same. At the page's end only the next read can tell, and the amount may be
+            // another row's.
+            if (next.isEmpty()) {
+                return spansLines(Arrays.copyOf(cells, COLUMNS.size()));
+            }
+            if (hasSeq(next.get(), seq + 1)) {
+                return false;
+            }
+        }
         Matcher found = nextRow.matcher(page);
         if (!found.find()) {
             return false;
@@ -237,5 +233,12 @@ final class FeedPage implements Iterator<Row> {
         ahead.clear();
         records = recordsOf(page.substring(found.start()).getBytes(UTF_8));
         return true;
+    }
+
+    private boolean isQuotedRightly(String[] cells, String page) {
+        return cells.length == columns
+                && Arrays.stream(cells)
+                        .filter(cell -> cell.contains("\n"))
+                        .allMatch(cell -> page.contains('"' + cell.replace("\"", "\"\"") + '"'));
     }
 }

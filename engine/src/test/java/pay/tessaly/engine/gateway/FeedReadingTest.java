@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,7 +218,24 @@ class FeedReadingTest {
     void twoStrayQuotesGiveNoRowTheAmountOfTheNext() {
         assertThat(rowsOf("1,a,fee,\"Premium plan,,USD,25,t\n2,b,fee,Terminal 7\",,USD,900,t\n", 10))
                 .map(row -> row.movement().id() + ' ' + row.movement().type())
-                .containsExactly("a UNKNOWN", "b FEE");
+                .containsExactly("a UNKNOWN");
+    }
+
+    @Test
+    void noRowComesFromInsideTheLastRowsQuotedReference() {
+        assertThat(rowsOf("1,a,fee,\"Acme\n2, High Street\",,USD,25,t\n", 10))
+                .map(row -> row.seq())
+                .containsExactly(1L);
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aPageOfTwoLineCellsIsNotSearchedForEachRow() {
+        String row = "%d,op,fee,,,USD,7,\"" + "Stra\u00dfe ".repeat(50) + "\nK\u00f6ln %d\"\n";
+        String page = IntStream.rangeClosed(1, 20_000)
+                .mapToObj(seq -> row.formatted(seq, seq))
+                .collect(Collectors.joining());
+        assertThat(rowsOf(page, 20_000)).hasSize(20_000);
     }
 
     @Test
