@@ -1,6 +1,7 @@
 package pay.tessaly.api.payments;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +33,11 @@ import pay.tessaly.money.saga.Verdict;
  * So an id that they lack is first searched for at the gateway, and nothing is saved unless its terms agree.
  */
 public record ResentPayments(Function<Reactor, Gateway> gateways) {
+    private static final long SEARCH_AGAIN_MS = 1000;
+
+    /** Afterwards every new payment is searched for, and repeats would swamp a slow gateway. */
+    private static final int SEARCHES_BEFORE_RESUME = 4;
+
     /** Like {@link Exchange#write}. */
     public void write(Exchange exchange, Shard shard, CheckoutCommand.Submit submit, Consumer<Decoder> then) {
         Order order = submit.order();
@@ -139,8 +145,10 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         }
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
         Gateway gateway = gateways.apply(exchange.reactor());
-        gateway.searchAny(
+        searchUntilAnswered(
+                exchange,
                 ref,
+                stage.hasResumed() ? 1 : SEARCHES_BEFORE_RESUME,
                 (GatewayResult gatewayResult, List<GatewayOperation> found) -> exchange.run(() -> {
                     if (!found.isEmpty()) {
                         ifShown.accept(found.stream()
@@ -156,5 +164,23 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                         throw Problem.of(Verdict.ofUntraced(gateway.profile().promisesBounds()));
                     }
                 }));
+    }
+
+    /** A search that is dropped takes longer than a client waits. The first result counts. */
+    private void searchUntilAnswered(
+            Exchange exchange, OperationRef ref, int most, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+        boolean[] hasResult = {false};
+        for (int copy = 0; copy < most; copy++) {
+            exchange.reactor().loop().schedule(copy * SEARCH_AGAIN_MS, () -> {
+                if (!hasResult[0]) {
+                    gateways.apply(exchange.reactor()).searchAny(ref, (result, found) -> {
+                        if (!hasResult[0]) {
+                            hasResult[0] = true;
+                            then.accept(result, found);
+                        }
+                    });
+                }
+            });
+        }
     }
 }

@@ -14,6 +14,23 @@ class ResentTooSoonTest {
     private final Shop shop = new Shop();
 
     @Test
+    void aRequestWhoseSearchIsDroppedIsStillAnswered() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        List<Reply> replies = new ArrayList<>();
+        shop.world
+                .client()
+                .call("PUT", "/v1/sellers/a/payouts/p", "{\"currency\": \"USD\", \"amount\": 1}", replies::add);
+        shop.world.time().passMs(500);
+        shop.world.gateway().setWeather(Weather.INSTANT);
+        shop.world.time().passMs(1000);
+
+        assertThat(replies).map(Reply::status).containsExactly(503);
+    }
+
+    @Test
     void aReleaseWaitsForItsCheckoutsLookUp() {
         String order = """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok",
