@@ -60,7 +60,9 @@ final class LeadershipTransfer {
 
     /** Whether the peers must be told not to hand the shard to this replica. */
     boolean isUnwilling(Shard shard, boolean leads) {
-        return isIsolated(ISOLATION_MS) || (!leads && departure.hasBegun() && replicaId == shard.preferred());
+        // An older leader puts its hand-back off for anyone's word.
+        boolean mayTell = isV04() || (!leads && replicaId == shard.preferred());
+        return isIsolated(ISOLATION_MS) || (departure.hasBegun() && mayTell);
     }
 
     void onUnwilling(int other, Shard shard) {
@@ -73,8 +75,11 @@ final class LeadershipTransfer {
 
     /** One follower is enough to keep a leader in office, where most nodes can't reach it. */
     private boolean isIsolated(long forMs) {
-        return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs())
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
+        return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs()) && isV04();
+    }
+
+    private boolean isV04() {
+        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     /**

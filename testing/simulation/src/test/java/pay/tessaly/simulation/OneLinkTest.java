@@ -32,13 +32,7 @@ class OneLinkTest {
     @ValueSource(ints = {Shard.DIRECTORY_ID, 1, 3})
     void aLeaderThatReachesOnlyOneFollowerHandsItsShardOver(int shardId) {
         Shard shard = settle(shardId);
-        Machine leader = world.machine(shard.node(shard.preferred()));
-        Set<Machine> others = new HashSet<>(world.machines());
-        others.remove(leader);
-        others.remove(world.machine(shard.node((shard.preferred() + 1) % shard.replicas())));
-        world.wires().add(new Wires.Trouble(Set.of(leader), others, 1, 0, false));
-        world.wires().add(new Wires.Trouble(others, Set.of(leader), 1, 0, false));
-        time.passMs(15_000);
+        Set<Machine> others = leaveOneLink(shard);
 
         List<Machine> callers =
                 world.machines().stream().filter(others::contains).toList();
@@ -96,9 +90,38 @@ class OneLinkTest {
                         .leading());
     }
 
+    @Test
+    void aNodeThatIsStoppingIsNotHandedTheShardAgain() {
+        Shard shard = settle(1);
+        Set<Machine> others = leaveOneLink(shard);
+        others.stream().filter(each -> shard.involves(each.name())).forEach(Machine::kill);
+        long term = termOf(shard);
+        for (int turn = 0; turn < 100; turn++) {
+            linkedTo(shard).node().leave();
+            time.passMs(50);
+        }
+
+        assertThat(termOf(shard)).isBetween(term + 1, term + 3);
+    }
+
+    /** Returns the nodes that the leader no longer reaches. */
+    private Set<Machine> leaveOneLink(Shard shard) {
+        Machine leader = world.machine(shard.node(shard.preferred()));
+        Set<Machine> others = new HashSet<>(world.machines());
+        others.remove(leader);
+        others.remove(linkedTo(shard));
+        world.wires().add(new Wires.Trouble(Set.of(leader), others, 1, 0, false));
+        world.wires().add(new Wires.Trouble(others, Set.of(leader), 1, 0, false));
+        time.passMs(15_000);
+        return others;
+    }
+
+    private Machine linkedTo(Shard shard) {
+        return world.machine(shard.node((shard.preferred() + 1) % shard.replicas()));
+    }
+
     private long termOf(Shard shard) {
-        return requireNonNull(world.machine(shard.node(0)).node().inspect(shard.id()))
-                .term();
+        return requireNonNull(linkedTo(shard).node().inspect(shard.id())).term();
     }
 
     private Shard settle(int shardId) {
