@@ -6,7 +6,7 @@
 
 **Cause.** After eight failures in a row, a shard sent one request at a time. And retries shared their connections with new events, so enough events that hang took them all.
 
-**Fix.** Retries have a window of their own. Once a request has timed out, new events go on at ten a second, up to 128 in flight for a shard.
+**Fix.** Retries get half of the window at most, and their own 128 connections. Once a request has timed out, new events go on at ten a second, up to 128 in flight for a shard.
 We first kept the usual window of 32 for them, which left a run of 200 waiting for over a minute.
 
 **What stays open, and why no fix exists.** A receiver has 15 s to answer, so an event that hangs holds a connection for that long, and can't be told beforehand from a good one.

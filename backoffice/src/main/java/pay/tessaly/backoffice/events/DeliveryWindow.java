@@ -35,7 +35,7 @@ final class DeliveryWindow {
     private final Loop loop;
     private final IntSupplier shards;
 
-    /** When each request in flight was sent, by its number. Retries have room of their own, so those that hang take none from new events. */
+    /** When each request in flight was sent, by its number. Retries get half of the window at most, so those that hang leave room for new events. */
     private final NavigableMap<Long, Long> firstTries = new TreeMap<>();
 
     private final NavigableMap<Long, Long> retries = new TreeMap<>();
@@ -69,9 +69,11 @@ final class DeliveryWindow {
                 || inFlight.size() >= IN_FLIGHT_PER_AHEAD * ahead) {
             return false;
         }
+        int retriesOut = retries.tailMap(newestAnswered).size();
         boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
                 ? inFlight.isEmpty()
-                : inFlight.tailMap(newestAnswered).size() < (isRetry ? Math.min(ahead, retriesAhead) : ahead);
+                : retriesOut + firstTries.tailMap(newestAnswered).size() < ahead
+                        && (!isRetry || retriesOut < Math.min(ahead / 2.0, retriesAhead));
         return keepsUp || (!isRetry && lastHung && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 

@@ -194,7 +194,25 @@ class WebhookDeliveryTest {
             time.passMs(20);
         }
         int shards = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).size();
-        assertThat(requests).isBetween(failures + shards, 32 * shards + 2 * failures);
+        assertThat(requests).isBetween(failures + shards, 32 * shards + failures);
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow-500s-hold-up-the-rest", withExceptions = AssertionError.class)
+    void eventsThatFailSlowlyHoldUpNoNewOne() {
+        world.receiveWebhooks((request, respond) -> {
+            JsonNode event = JsonMapper.shared().readTree(request.body());
+            if (refused.contains(event.at("/data/id").asString())) {
+                time.afterMs(2000, () -> respond.accept(new Response(500, headers, new byte[0])));
+            } else {
+                taken.add(event);
+                respond.accept(new Response(204, headers, new byte[0]));
+            }
+        });
+        sellRefused(200);
+        sell("good");
+        time.passMs(30_000);
+        assertThat(taken).isNotEmpty();
     }
 
     @Test
