@@ -2,10 +2,12 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.simulation.world.Machine;
@@ -48,6 +50,22 @@ class WaitingPeerTest {
 
         world.machine(dying).cutPower();
         mend.run();
+
+        assertServes(world);
+    }
+
+    @Test
+    @ExpectedToFail(value = "power-cut-beside-bad-link-stops-shards", withExceptions = AssertionError.class)
+    void allStartBesideABadLinkThoughTheNodeBetweenIsBehind() {
+        World world = foundedAt(FeatureLevel.LATEST);
+        Machine between = world.machine("n1");
+        between.kill();
+        time.passMs(3000);
+        world.client().await("PUT", "/v1/checkouts/c", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 5}]}""");
+        cut(world, world.machine("n0"), world.machine("n2"));
+        List.of("n0", "n2").forEach(name -> restart(world.machine(name)));
+        between.start();
 
         assertServes(world);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Reply;
@@ -162,6 +163,29 @@ class StuckPaymentsTest extends ShopWorld {
 
         assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
         assertThat(made).hasSizeGreaterThan(60_000 / everyMs);
+    }
+
+    @Test
+    @ExpectedToFail(value = "stuck-refunds-and-strays-keep-refunds-out", withExceptions = AssertionError.class)
+    void refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays() {
+        shop.sell(100, 4000);
+        time.passMs(2000);
+        answer(
+                request -> request.target().equals("/v1/refunds")
+                        && (String.valueOf(request.headers().get("idempotency-key"))
+                                        .contains(":stuck")
+                                || time.chance(0.1)),
+                503);
+        String terms = "{\"seller\": \"s0\", \"amount\": 10}";
+        shop.startJob(45, 20, i -> new Shop.Call("PUT", "/v1/checkouts/c" + i + "/refunds/stuck", terms));
+        time.passMs(10_000);
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 180; i++) {
+            world.client().call("PUT", refundOf(100 + i), terms, replies::add);
+            time.passMs(333);
+        }
+
+        assertThat(replies).filteredOn(reply -> reply.status() == 429).isEmpty();
     }
 
     private void takeOneRefundEvery(long everyMs) {
