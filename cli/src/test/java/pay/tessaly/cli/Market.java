@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
@@ -37,14 +38,17 @@ final class Market implements Closeable {
     }
 
     void sell(String id, String currency, List<String> sellers, long fee, long tax) {
-        String legs = sellers.stream()
-                .map(seller -> "{'seller':'%s','amount':1000,'fee':%d,'tax':%d}".formatted(seller, fee, tax))
-                .collect(Collectors.joining(","));
-        String order = "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
-        assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order)
+        assertThat(call("PUT", "/v1/checkouts/" + id + "?wait=10", order(currency, sellers, fee, tax))
                         .path("status")
                         .asString())
                 .isEqualTo("completed");
+    }
+
+    static String order(String currency, List<String> sellers, long fee, long tax) {
+        String legs = sellers.stream()
+                .map(seller -> "{'seller':'%s','amount':1000,'fee':%d,'tax':%d}".formatted(seller, fee, tax))
+                .collect(Collectors.joining(","));
+        return "{'shopper':'u','currency':'" + currency + "','payment_method':'tok','legs':[" + legs + "]}";
     }
 
     long balance(String account, String currency) {
@@ -55,6 +59,13 @@ final class Market implements Closeable {
 
     AdminClient gateway() {
         return new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey());
+    }
+
+    /** Starts a gateway that was killed, and returns once it answers. */
+    void startGateway() throws InterruptedException {
+        cluster.gateway().start();
+        new Founding(PATIENCE, () -> assertThat(cluster.crashes()).isEmpty(), _ -> {})
+                .retry(() -> gateway().get("/sim/stats"));
     }
 
     JsonNode simulate(String method, String target, String body) throws InterruptedException {

@@ -205,7 +205,8 @@ class ReconcileIT {
     void aGatewayThatStartsANewFeedRaisesNoBreak() throws Exception {
         long matched = market.get("/v1/reconciliation").path("matched").asLong();
         market.cluster.gateway().kill();
-        market.cluster.gateway().start();
+        market.call("PUT", "/v1/checkouts/afterwards", Market.order("USD", List.of("a", "b"), 0, 0));
+        market.startGateway();
         market.sell("afterwards", "USD", "a", "b");
 
         JsonNode status =
