@@ -4,9 +4,13 @@
 
 **How it shows.** The gateway takes 3 s to reject each of 60 refunds. A split from 4 shards to 16, which is two in a row, left 3 of them `pending` with `needs_operator`, and 8 in a second run. No money moves, and `stuck settle --failed` ends them.
 
-**Cause,** by reading. The shard changes hands twice while one copy is under way. The first leader's late note reaches the third, which drops it, since another has led in between and may have sent a copy. The second had nothing to pass on when its term ended.
+**Cause.** The shard changes hands twice while one copy is under way. The first leader's late note reached the third, which dropped it, since another had led in between and might have sent a copy. The second had nothing to pass on when its term ended.
 
-**Open.** No fix was built. Taking the note as it is would be unsafe: if the second leader's copy went unanswered, a refund that is made would be failed. A sound fix needs a new note from the second leader, that its own copies were all refused,
-which the third joins with the first leader's. Both must also be passed down two generations of a split. That was too large a change to the proof that keeps a refund from being made twice to be tested in the time left.
+**Fix.** A leader that steps down gives each copy that is under way a random mark. Its note says that nobody's copy has run, unless it is a marked one. The next leader passes that on with the mark of its own copy, as long as all its others were refused.
+A late refusal names its mark. It is true whoever leads, so it goes to the call's present owner, as a read does. Once every mark is struck off, no copy has run.
 
-**Test.** `GivenUpCallsTest.slowlyRejectedRefundsFailAcrossTwoSplits`, expected to fail.
+**Not built.** Taking the late note as it was would have failed a refund that the second leader's unanswered copy had made. Joining the leaders' notes at the last one needed names for terms that hold across shards.
+
+**Cost.** One message for each late refusal, where those of 50 ms shared one. A note that is lost, as in a crash, still leaves the refund to an operator, and so does a copy that gets 409: it counts as unanswered.
+
+**Tests.** `GivenUpCallsTest.slowlyRejectedRefundsFailAcrossTwoSplits`, and `afterTwoSplitsRefundsFailOnlyIfEachOwnersCopyWasRefused`, which also holds the limit.

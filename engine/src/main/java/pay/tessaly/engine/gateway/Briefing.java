@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
@@ -16,7 +17,8 @@ import pay.tessaly.money.saga.Outcome;
  * entry of its own, so if the receiver's started right after {@code lastEntry}, nobody led in between. And the receiver
  * takes no proof for a call that it has sent itself. A note that is slow to arrive only lengthens the wait.
  *
- * <p>More may follow, on copies that were under way when the term ended.
+ * <p>A copy that is under way when the term ends gets a mark. Each leader passes on the marks that it still waits to hear of, and
+ * a {@link Refusal} strikes one off, however often the shard has changed hands by then.
  *
  * @param lastEntry the last entry of the sender's term as leader that it saw committed. Across a split it is a negative number that stands for that split
  */
@@ -32,11 +34,17 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         /** Nobody's has run, and the gateway is rejecting them. Since V0_4. */
         ALL_REJECTED,
         /** Nobody's has run: none was sent, or the gateway was too busy for each. Since V0_4. */
-        NONE;
+        NONE,
+        /** Nobody's has run, unless it is one of those that the note marks. Since V0_4. */
+        ONLY_MARKED;
 
         /** That stays true whatever the receiver has sent since. */
         boolean rulesOutAll() {
             return this == ALL_REJECTED || this == NONE;
+        }
+
+        FeatureLevel since() {
+            return this == MAY_HAVE_RUN || this == NONE_OF_OURS ? FeatureLevel.V0_3 : FeatureLevel.V0_4;
         }
 
         private static final List<Copies> ALL = List.of(values());
@@ -45,13 +53,28 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
     /**
      * @param ending what proof will make of the call, if sending has stopped
      * @param provableInMs when an empty look-up is that proof
+     * @param marks of the copies whose answers are awaited
      */
-    public record Note(OperationRef ref, Copies copies, Outcome.@Nullable Result ending, long provableInMs) {
+    public record Note(
+            OperationRef ref, Copies copies, Outcome.@Nullable Result ending, long provableInMs, List<Long> marks) {
         private static final List<Outcome.Result> RESULTS = List.of(Outcome.Result.values());
+
+        Note(OperationRef ref, Copies copies, Outcome.@Nullable Result ending, long provableInMs) {
+            this(ref, copies, ending, provableInMs, List.of());
+        }
+
+        static Note awaiting(OperationRef ref, List<Long> marks) {
+            return new Note(ref, marks.isEmpty() ? Copies.NONE : Copies.ONLY_MARKED, null, 0, marks);
+        }
 
         private void write(Encoder out) {
             ref.write(out);
-            out.choice(copies).flag(ending != null);
+            out.choice(copies);
+            if (copies == Copies.ONLY_MARKED) {
+                out.list(marks, (mark, to) -> to.number(mark));
+                return;
+            }
+            out.flag(ending != null);
             if (ending != null) {
                 out.choice(ending).number(provableInMs);
             }
@@ -60,7 +83,23 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         private static Note read(Decoder in) {
             OperationRef ref = OperationRef.read(in);
             Copies copies = in.choice(Copies.ALL);
+            if (copies == Copies.ONLY_MARKED) {
+                return awaiting(ref, in.list(Decoder::number));
+            }
             return in.flag() ? new Note(ref, copies, in.choice(RESULTS), in.number()) : new Note(ref, copies, null, 0);
+        }
+    }
+
+    /** The gateway has rejected the marked copy, or was too busy for it. That is true for ever, so any leader may take it. Since V0_4. */
+    public record Refusal(OperationRef ref, long mark) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            ref.write(out);
+            out.number(mark);
+        }
+
+        public static Refusal read(Decoder in) {
+            return new Refusal(OperationRef.read(in), in.number());
         }
     }
 

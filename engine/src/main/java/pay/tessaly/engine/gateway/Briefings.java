@@ -11,28 +11,31 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.saga.OperationRef;
 
 /** One leader's side of each {@link Briefing}: the one that it gets, and the one that it gives. */
 public final class Briefings {
-    /** Late notes that come this close together share a message. */
-    private static final long GATHER_MS = 50;
-
     private final CallDispatcher dispatcher;
     private final Leader leader;
 
     /** On calls that a restored cluster holds back from the dispatcher. Their waits don't run meanwhile. */
     private final Map<OperationRef, Briefing.Note> held = new HashMap<>();
 
-    /** After the term: the calls whose answers the next leader should hear of. */
-    private final Set<InFlightCall> underWay = new HashSet<>();
+    /** The marks of the only copies of earlier leaders that may have run. */
+    private final Map<OperationRef, List<Long>> marked = new HashMap<>();
 
-    private final List<Briefing.Note> late = new ArrayList<>();
+    /** Apart, since a refusal can overtake the note that has its mark. */
+    private final Map<OperationRef, Set<Long>> refused = new HashMap<>();
+
+    /** After the term: the marks of the copies whose answers a later leader should hear of. */
+    private final Map<InFlightCall, Long> underWay = new HashMap<>();
+
     private AtomicInteger lastAnswers = new AtomicInteger();
-    private Consumer<List<Briefing.Note>> send = _ -> {};
+    private Consumer<Briefing.Refusal> send = _ -> {};
 
     Briefings(CallDispatcher dispatcher, Leader leader) {
         this.dispatcher = dispatcher;
@@ -50,12 +53,45 @@ public final class Briefings {
             return;
         }
         for (Briefing.Note note : briefing.notes()) {
-            InFlightCall inFlightCall = dispatcher.find(note.ref());
-            if (inFlightCall != null) {
-                inFlightCall.adopt(note);
-            } else if (mayBeHeld) {
-                held.put(note.ref(), note);
+            if (!mayBeHeld && dispatcher.find(note.ref()) == null) {
+                continue;
             }
+            if (note.copies() == Briefing.Copies.ONLY_MARKED) {
+                marked.put(note.ref(), note.marks());
+                adoptIfAllRefused(note.ref());
+            } else {
+                adopt(note);
+            }
+        }
+    }
+
+    /** @param mayBeHeld whether a call that the dispatcher lacks may yet come to it */
+    public void take(Briefing.Refusal refusal, boolean mayBeHeld) {
+        if (mayBeHeld || dispatcher.find(refusal.ref()) != null) {
+            refused.computeIfAbsent(refusal.ref(), _ -> new HashSet<>()).add(refusal.mark());
+            adoptIfAllRefused(refusal.ref());
+        }
+    }
+
+    private void adoptIfAllRefused(OperationRef ref) {
+        if (marked.containsKey(ref) && awaitedOf(ref).isEmpty()) {
+            marked.remove(ref);
+            adopt(Briefing.Note.awaiting(ref, List.of()));
+        }
+    }
+
+    private List<Long> awaitedOf(OperationRef ref) {
+        List<Long> marks = new ArrayList<>(marked.getOrDefault(ref, List.of()));
+        marks.removeAll(refused.getOrDefault(ref, Set.of()));
+        return marks;
+    }
+
+    private void adopt(Briefing.Note note) {
+        InFlightCall inFlightCall = dispatcher.find(note.ref());
+        if (inFlightCall == null) {
+            held.put(note.ref(), note);
+        } else {
+            inFlightCall.adopt(note);
         }
     }
 
@@ -67,53 +103,62 @@ public final class Briefings {
     }
 
     void settled(OperationRef ref) {
-        if (!held.isEmpty()) {
+        if (!held.isEmpty() || !marked.isEmpty() || !refused.isEmpty()) {
             held.remove(ref);
+            marked.remove(ref);
+            refused.remove(ref);
         }
     }
 
     /** Only once the term as leader has ended. */
-    void give(Collection<InFlightCall> open, Consumer<Briefing> toNextLeader, AtomicInteger awaited) {
-        boolean mayRuleOutAll = dispatcher.level().atLeast(FeatureLevel.V0_4);
-        long lastEntry = leader.lastEntry();
-        send = notes -> toNextLeader.accept(new Briefing(lastEntry, notes));
+    void give(
+            Collection<InFlightCall> open,
+            Consumer<Briefing> toNextLeader,
+            Consumer<Briefing.Refusal> toAnyLeader,
+            AtomicInteger awaited) {
         List<Briefing.Note> notes = Stream.concat(
-                        held.values().stream(),
-                        open.stream().map(InFlightCall::note).filter(Objects::nonNull))
-                .filter(note -> mayRuleOutAll || !note.copies().rulesOutAll())
+                        held.values().stream(), open.stream().map(this::noteOn).filter(Objects::nonNull))
+                .filter(note -> dispatcher.level().atLeast(note.copies().since()))
                 .sorted(Comparator.comparing(note -> note.copies() == Briefing.Copies.NONE))
                 .limit(Briefing.MAX_NOTES)
                 .toList();
         if (!notes.isEmpty()) {
-            send.accept(notes);
+            toNextLeader.accept(new Briefing(leader.lastEntry(), notes));
         }
-        if (mayRuleOutAll) {
-            open.stream()
-                    .filter(InFlightCall::awaitsOnlyCopy)
-                    .limit(Briefing.MAX_NOTES)
-                    .forEach(underWay::add);
-            lastAnswers = awaited;
-            awaited.addAndGet(underWay.size());
+        Set<OperationRef> noted = notes.stream().map(Briefing.Note::ref).collect(Collectors.toSet());
+        underWay.keySet().removeIf(inFlightCall -> !noted.contains(inFlightCall.ref()));
+        send = toAnyLeader;
+        lastAnswers = awaited;
+        awaited.addAndGet(underWay.size());
+    }
+
+    /** It marks a copy that is under way, if only that one and those that are marked already may have run. */
+    private Briefing.@Nullable Note noteOn(InFlightCall inFlightCall) {
+        Briefing.Note note = inFlightCall.note();
+        if (note != null || !inFlightCall.hasOnlyMetRefusals()) {
+            return note;
         }
+        OperationRef ref = inFlightCall.ref();
+        if (inFlightCall.mayHaveRun() && !marked.containsKey(ref)) {
+            return null;
+        }
+        List<Long> marks = awaitedOf(ref);
+        if (inFlightCall.isSending()) {
+            marks.add(dispatcher.loop().random().nextLong(Long.MAX_VALUE));
+            underWay.put(inFlightCall, marks.getLast());
+        }
+        return Briefing.Note.awaiting(ref, marks);
     }
 
     /** Takes an answer to a call that is over. */
     void answeredLate(InFlightCall inFlightCall, GatewayResult answer) {
-        if (underWay.isEmpty() || !underWay.remove(inFlightCall)) {
+        Long mark = underWay.isEmpty() ? null : underWay.remove(inFlightCall);
+        if (mark == null) {
             return;
         }
         lastAnswers.decrementAndGet();
-        boolean rejected = answer == GatewayResult.Nothing.REJECTED;
-        if (!rejected && !(answer instanceof GatewayResult.Throttled)) {
-            return;
+        if (answer == GatewayResult.Nothing.REJECTED || answer instanceof GatewayResult.Throttled) {
+            send.accept(new Briefing.Refusal(inFlightCall.ref(), mark));
         }
-        if (late.isEmpty()) {
-            dispatcher.loop().schedule(GATHER_MS, () -> {
-                send.accept(List.copyOf(late));
-                late.clear();
-            });
-        }
-        late.add(new Briefing.Note(
-                inFlightCall.ref(), rejected ? Briefing.Copies.ALL_REJECTED : Briefing.Copies.NONE, null, 0));
     }
 }

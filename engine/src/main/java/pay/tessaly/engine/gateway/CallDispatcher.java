@@ -313,12 +313,13 @@ public final class CallDispatcher {
     }
 
     /**
-     * @param toSuccessor gets what the next leader should know, now or as the last answers come
+     * @param toSuccessor gets what the next leader should know
+     * @param refusals gets those among the last answers, as they come
      * @param lastAnswers counts those answers until they have come
      */
-    public void end(Consumer<Briefing> toSuccessor, AtomicInteger lastAnswers) {
+    public void end(Consumer<Briefing> toSuccessor, Consumer<Briefing.Refusal> refusals, AtomicInteger lastAnswers) {
         ended = true;
-        briefings.give(open, toSuccessor, lastAnswers);
+        briefings.give(open, toSuccessor, refusals, lastAnswers);
         open.forEach(inFlightCall -> {
             gatherer.release(inFlightCall);
             inFlightCall.end(false);

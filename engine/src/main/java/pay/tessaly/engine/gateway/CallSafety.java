@@ -413,6 +413,11 @@ final class CallSafety {
         return !madeNothing && (copyUnanswered || origin != Origin.NOBODY);
     }
 
+    /** Of this leader's own. */
+    boolean hasUnansweredCopy() {
+        return copyUnanswered;
+    }
+
     private boolean needsLongProof() {
         return isIrreversible() && !cannotSucceedTwice;
     }

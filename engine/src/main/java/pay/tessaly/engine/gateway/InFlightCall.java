@@ -393,17 +393,21 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (safety == null) {
             return requests == 0 && givesMoney() ? new Briefing.Note(ref(), Briefing.Copies.NONE, null, 0) : null;
         }
-        return safety.note(
-                ref(), activity == Activity.SENDING, dispatcher.loop().nowMs());
+        return safety.note(ref(), isSending(), dispatcher.loop().nowMs());
     }
 
-    /** Whether a copy is under way whose answer alone says if anything has run, and no wait would make up for that answer. */
-    boolean awaitsOnlyCopy() {
-        return givesMoney()
-                && !over
-                && !shown
-                && activity == Activity.SENDING
-                && (safety == null || !safety.mayHaveRun());
+    /** Whether it gives money, and every answer to this leader's copies was a rejection, or said that the gateway is too busy. */
+    boolean hasOnlyMetRefusals() {
+        return givesMoney() && !over && !shown && (safety == null || !safety.hasUnansweredCopy());
+    }
+
+    /** See {@link CallSafety#mayHaveRun}. */
+    boolean mayHaveRun() {
+        return safety != null && safety.mayHaveRun();
+    }
+
+    boolean isSending() {
+        return activity == Activity.SENDING;
     }
 
     private boolean givesMoney() {

@@ -102,6 +102,7 @@ public final class LedgerLeader extends SagaLeader {
                     Query.Trace _,
                     Query.Cut _,
                     Query.Brief _,
+                    Query.Refused _,
                     Query.OfRecovery _,
                     Query.Settle _ -> Verdict.NOT_FOUND;
         };

@@ -157,6 +157,9 @@ public abstract class SagaLeader implements LeaderRole {
         } else if (query instanceof Query.Brief(Briefing briefing)) {
             dispatcher.briefings().take(briefing, recovery != null);
             reply.accept(Answer.ok(Verdict.OK::writeReply));
+        } else if (query instanceof Query.Refused(Briefing.Refusal refusal)) {
+            dispatcher.briefings().take(refusal, recovery != null);
+            reply.accept(Answer.ok(Verdict.OK::writeReply));
         } else if (query instanceof Query.Trace(String key, String traceId)) {
             context.scheduler().meters().log().trace(key, traceId);
             reply.accept(Answer.ok(Verdict.OK::writeReply));
@@ -229,18 +232,20 @@ public abstract class SagaLeader implements LeaderRole {
     @Override
     public void end() {
         ended = true;
-        dispatcher.end(this::brief, context.lastAnswers());
+        dispatcher.end(
+                briefing -> tellSuccessor(new Query.Brief(briefing)),
+                refusal -> tellSuccessor(new Query.Refused(refusal)),
+                context.lastAnswers());
         if (recovery != null) {
             recovery.end();
         }
         watches.end();
     }
 
-    private void brief(Briefing briefing) {
+    private void tellSuccessor(Query query) {
         if (sagas.level().atLeast(FeatureLevel.V0_3)) {
             Reactor reactor = context.reactor();
-            reactor.loop()
-                    .execute(() -> reactor.router().read(context.shard().id(), new Query.Brief(briefing), 0, _ -> {}));
+            reactor.loop().execute(() -> reactor.router().read(context.shard().id(), query, 0, _ -> {}));
         }
     }
 

@@ -85,6 +85,9 @@ public sealed interface Query extends Encodable {
         }
     }
 
+    /** From an earlier leader of the call. */
+    record Refused(Briefing.Refusal refusal) implements Query {}
+
     record Cut(BarrierQuery query) implements Query {}
 
     record OfRecovery(RecoveryQuery query) implements Query {}
@@ -104,6 +107,7 @@ public sealed interface Query extends Encodable {
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
             case Brief(Briefing briefing) -> briefing.write(out.number(Brief.TAG));
+            case Refused(Briefing.Refusal refusal) -> refusal.write(out.number(53));
             case Cut(BarrierQuery query) -> query.write(out.number(41));
             case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
             case Settle(ManualSettlement asked) -> asked.write(out.number(51));
@@ -132,6 +136,7 @@ public sealed interface Query extends Encodable {
             case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
             case Brief.TAG -> new Brief(Briefing.read(in));
+            case 53 -> new Refused(Briefing.Refusal.read(in));
             case 41 -> new Cut(BarrierQuery.read(in));
             case 42 -> new OfRecovery(RecoveryQuery.read(in));
             case 51 -> new Settle(ManualSettlement.read(in));

@@ -37,6 +37,7 @@ public final class Subjects {
             case Query.Find find -> find.key();
             case Query.Trace trace -> trace.key();
             case Query.Settle settle -> settle.asked().ref().owner();
+            case Query.Refused refused -> refused.refusal().ref().owner();
             case Query.AwaitLeg leg -> leg.checkout();
             case Query.Inspect(InspectionQuery.FailedLate asked) -> asked.id();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -80,7 +81,6 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "two-splits-strand-rejected-refunds", withExceptions = AssertionError.class)
     void slowlyRejectedRefundsFailAcrossTwoSplits() {
         world.gateway().delayIntercepted(4000);
         List<String> refunds = refundsThatGet(REJECTION);
@@ -88,6 +88,35 @@ class GivenUpCallsTest extends DoubtWorld {
         time.passMs(90_000);
 
         assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    /** The first two owners each send a copy, and the third has the refunds before either is answered. */
+    @ParameterizedTest
+    @CsvSource({"422, 422, failed", "429, 429, failed", "502, 422, pending", "422, 502, pending"})
+    void afterTwoSplitsRefundsFailOnlyIfEachOwnersCopyWasRefused(int first, int second, String ending) {
+        world.gateway().delayIntercepted(4900);
+        List<String> refunds = refundsThatGet(json(first, "{}"));
+        answer(DoubtWorld::isWrite, json(second, "{}"));
+        split();
+        assertThat(time.passUntil(() -> sent("/v1/refunds") == 2L * refunds.size(), 4000))
+                .isTrue();
+        answer(DoubtWorld::isWrite, REJECTION);
+        world.client().await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 4}");
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly(ending);
+    }
+
+    @Test
+    void aSlowlyRejectedPayoutFailsAcrossAPlannedRestart() {
+        world.gateway().delayIntercepted(2000);
+        answer(DoubtWorld::isWrite, REJECTION);
+        payOut();
+        time.passMs(100);
+        Restarts.ofLeader(world, ShardKinds.LEDGER, "a");
+        time.passMs(90_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("failed");
     }
 
     @Test
