@@ -10,6 +10,6 @@
 
 At first 3 s of silence counted as dead, so a restart or a pause refused a drain. It now takes the 60 s after which replicas are rebuilt.
 
-**Cost.** None.
+**Cost.** A drain that begins within 60 s of a death is accepted, and waits.
 
-**Test.** `UnfitHostTest.aDrainThatLeavesTooFewRunningNodesIsRefused`.
+**Test.** `UnfitHostTest.aDrainThatLeavesTooFewRunningNodesIsRefused` demands the refusal after 60.5 s, which is those 60 s and a heartbeat. `aDrainBesideARestartIsAcceptedAndEnds` demands none after 59 s.

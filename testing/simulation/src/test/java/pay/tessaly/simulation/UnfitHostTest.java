@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.world.Machine;
@@ -17,6 +19,10 @@ import pay.tessaly.simulation.world.World;
 /** Splits, drains and new work count on no node that is dead or short of disk. */
 class UnfitHostTest {
     private static final int SHARDS = 6;
+
+    /** Until then, a silent node may be restarting. */
+    private static final long DEAD_MS = 60_000;
+
     private static final String ORDER = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "legs": [{"seller": "s", "amount": 5}]}""";
 
@@ -48,11 +54,12 @@ class UnfitHostTest {
         assertThat(split().shards()).hasSize(2 + SHARDS);
     }
 
-    @Test
-    void aDrainBesideARestartIsAcceptedAndEnds() {
+    @ParameterizedTest
+    @ValueSource(longs = {10_000, DEAD_MS - 1000})
+    void aDrainBesideARestartIsAcceptedAndEnds(long downMs) {
         world.found();
         world.machine("n3").kill();
-        time.passMs(10_000);
+        time.passMs(downMs);
 
         assertThat(world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "").isSuccess())
                 .isTrue();
@@ -68,7 +75,7 @@ class UnfitHostTest {
     void aDrainThatLeavesTooFewRunningNodesIsRefused() {
         world.found();
         world.machine("n3").kill();
-        time.passMs(65_000);
+        time.passMs(DEAD_MS + 500);
 
         Reply drain = world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
         assertThat(drain.status()).isEqualTo(409);

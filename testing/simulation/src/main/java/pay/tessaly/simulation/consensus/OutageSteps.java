@@ -9,11 +9,17 @@ import pay.tessaly.simulation.world.World;
 
 /** What the scenarios of outages share. */
 final class OutageSteps {
-    /** From a node's death until it is out of the quorums, and holds up no peer's stop. */
-    static final long OUT_AFTER_DEATH_MS = 13_000;
+    /** A quorum mark waits for a tick, and must commit. It takes two to put a replica out. */
+    private static final long MARK_MS = 300;
+
+    /**
+     * From a node's death until it is out of the quorums, and holds up no peer's stop: 1 s until it is missed, 11 s of silence,
+     * four ticks for the roll call and the leave to stop, and the marks.
+     */
+    static final long OUT_AFTER_DEATH_MS = 1000 + 11_000 + 400 + 2 * MARK_MS;
 
     /** The same for two that die together, since a shard takes them out one after the other. */
-    static final long BOTH_OUT_AFTER_DEATH_MS = 14_000;
+    static final long BOTH_OUT_AFTER_DEATH_MS = OUT_AFTER_DEATH_MS + 2 * MARK_MS;
 
     /** What a stop may take that waits for no such node. */
     private static final long STOPPING_MS = 5000;

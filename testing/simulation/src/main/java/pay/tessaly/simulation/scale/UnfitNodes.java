@@ -37,9 +37,6 @@ public final class UnfitNodes implements Scenario {
     public UnfitNodes(World world) {
         this.world = world;
         time = world.time();
-        // Disks are drawn up to 40 times apart, and with tiny log segments the slowest would truly fail a check of its
-        // own.
-        world.machines().forEach(machine -> machine.disk().setSyncUs(1000));
         victim =
                 world.machine(time.any(world.placement().orElseThrow().shards()).node(0));
         check = time.chance(0.6) ? "clock" : "disk";

@@ -135,7 +135,7 @@ class GivenUpCallsTest extends DoubtWorld {
         world.gateway().delayIntercepted(2000);
         List<String> refunds = refundsThatGet(json(502, ""));
         answer(request -> request.target().equals("/v1/refunds"), REJECTION);
-        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        Restarts.ofLeaderOnceAnswered(world, ShardKinds.CHECKOUT, "order0");
         time.passMs(90_000);
 
         assertThat(refunds).extracting(this::status).containsOnly("pending");
@@ -145,7 +145,7 @@ class GivenUpCallsTest extends DoubtWorld {
     void slowlyRejectedRefundsFailAcrossAPlannedRestart() {
         world.gateway().delayIntercepted(2000);
         List<String> refunds = refundsThatGet(REJECTION);
-        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "order0");
+        Restarts.ofLeaderOnceAnswered(world, ShardKinds.CHECKOUT, "order0");
         time.passMs(90_000);
 
         assertThat(refunds).extracting(this::status).containsOnly("failed");
