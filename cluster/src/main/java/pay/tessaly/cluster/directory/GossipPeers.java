@@ -18,6 +18,9 @@ import pay.tessaly.cluster.placement.Placement;
 final class GossipPeers {
     static final int MAX_SAMPLE = 6;
 
+    /** A zone may have one more than its share, so two of five have 14 at most, which is still a minority. */
+    private static final int MAX_WIDE_SAMPLE = 30;
+
     /** How far ahead in the ring news is also passed, so that it takes few hops in a large cluster. */
     private static final List<Integer> SHORTCUTS = List.of(1, 7, 43, 257);
 
@@ -85,6 +88,18 @@ final class GossipPeers {
      */
     List<String> sample() {
         return sample;
+    }
+
+    /** Like {@link #sample}, but of some members only, and fine enough that two zones of five are a minority. */
+    List<String> wideSampleOf(Set<String> addresses) {
+        List<String> others = IntStream.range(1, ring.size())
+                .mapToObj(this::ahead)
+                .filter(addresses::contains)
+                .toList();
+        int size = Math.min(MAX_WIDE_SAMPLE, others.size());
+        return IntStream.rangeClosed(1, size)
+                .mapToObj(part -> others.get(part * (others.size() + 1) / (size + 1) - 1))
+                .toList();
     }
 
     /** The other members. */

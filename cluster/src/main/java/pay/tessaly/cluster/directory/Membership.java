@@ -45,6 +45,9 @@ public final class Membership {
     private static final String FILE = "node";
     private static final int TICKS_PER_SEED_GREETING = 10;
 
+    /** Every node's sample is silent as it starts, which is no reason to connect to others. */
+    private static final int TICKS_BEFORE_POLLS = 6;
+
     private final Reactor reactor;
     private final Member self;
     private final List<String> seeds;
@@ -68,6 +71,7 @@ public final class Membership {
     /** The newest placement that is saved. The view has it with the locator's corrections. */
     private @Nullable Placement saved;
 
+    private long ticksWithPings;
     private long stepsWalked;
     private long askedForVersion;
 
@@ -131,13 +135,14 @@ public final class Membership {
         peers.sample().forEach(this::ping);
         diskNews.announceShards();
         if (hasPings()) {
+            ticksWithPings++;
             clocks.tick(peers).forEach(this::ping);
             monitor.tick(peers.sample());
             renewByPeers();
             reactor.view()
                     .settings()
                     .noteMajority(
-                            hearsMost(peers.sample()) || hearsMostHosts(),
+                            hearsMost(peers.sample()) || pollHosts(),
                             reactor.loop().nowMs());
             if (locator.tick(saved, heartbeats.isAnswered())) {
                 follow(saved);
@@ -168,14 +173,21 @@ public final class Membership {
         return sample.isEmpty() || renewal.isRecent(monitor.majorityAskedMs(sample));
     }
 
-    /** A member without replicas may have been stopped for good. */
-    private boolean hearsMostHosts() {
+    /**
+     * Whether most of the members that have replicas answer. The sample can be silent though they do: four of its six may be
+     * in two zones of five, and a member without replicas may have been stopped for good.
+     */
+    private boolean pollHosts() {
         Placement placement = reactor.view().newest();
         Set<String> hosts = placement.shards().stream()
                 .flatMap(shard ->
                         IntStream.range(0, shard.replicas()).mapToObj(each -> placement.address(shard.id(), each)))
                 .collect(Collectors.toSet());
-        return hearsMost(peers.sample().stream().filter(hosts::contains).toList());
+        List<String> polled = peers.wideSampleOf(hosts);
+        if (ticksWithPings > TICKS_BEFORE_POLLS) {
+            polled.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
+        }
+        return hearsMost(polled);
     }
 
     public SettingsReach reach() {

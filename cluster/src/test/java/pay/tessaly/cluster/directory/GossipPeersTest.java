@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,25 @@ class GossipPeersTest {
             assertThat(IntStream.of(toldBy).max().orElseThrow())
                     .as("%d nodes", size)
                     .isLessThanOrEqualTo(10);
+        });
+    }
+
+    @Test
+    void twoZonesOfFiveAreAMinorityOfEveryWideSample() {
+        IntStream.rangeClosed(1, MAX_NODES / 5).parallel().forEach(perZone -> {
+            List<GossipPeers> nodes = cluster(5 * perZone);
+            Set<String> all =
+                    IntStream.range(0, nodes.size()).mapToObj(Integer::toString).collect(Collectors.toSet());
+            for (GossipPeers node : nodes.subList(0, perZone)) {
+                List<String> sample = node.wideSampleOf(all);
+                int[] inZone = new int[5];
+                sample.forEach(address -> inZone[Integer.parseInt(address) / perZone]++);
+                Arrays.sort(inZone);
+                assertThat(sample).doesNotHaveDuplicates();
+                assertThat(sample.size() - inZone[3] - inZone[4])
+                        .as("%d a zone", perZone)
+                        .isGreaterThanOrEqualTo(GossipPeers.majorityOf(sample));
+            }
         });
     }
 
