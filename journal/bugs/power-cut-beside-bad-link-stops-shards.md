@@ -2,10 +2,14 @@
 
 **Found by** a model-run test of the fixes to the cluster.
 
-**How it shows.** Two of three nodes can't reach each other, and all three crash under load. Some shards stay down until the link is mended. Nothing is lost. Under 0.3.0 all of them stay down.
+**How it showed.** Two of three nodes couldn't reach each other, and all three crashed under load. Some shards stayed down until the link was mended. Nothing was lost. Under 0.3.0 all of them stayed down.
 
-**Cause.** The two need each other's reports to start. The third passes those on only once it has caught up, which takes a leader if its log is behind.
+**Cause.** The two need each other's reports to start. The third passed those on only once it had caught up, which takes a leader if its log is behind.
 
-**It is open,** and no fix was built. Passing them on sooner would end the wait, but having caught up is what keeps a node from joining a folder of another history to this one.
+**What failed.** Passing them on at once ends the wait, and is unsafe. A node whose disk is from before a drill's copy was made agrees with both the real folder and the drill's. With that change it joined the two, and a leader was elected.
 
-**Test.** `WaitingPeerTest.allStartBesideABadLinkThoughTheNodeBetweenIsBehind` is expected to fail.
+**Fix.** Both have already shown the third their recent lineages, in order to talk to it. One that is behind now compares those with each other, and passes reports on if, for every shard that both showed, they overlap and don't conflict (`LineageCheck.vouchesFor`).
+
+**Cost.** A node keeps the few samples that each peer showed it. The shard still waits for the link if one of the two is so many elections behind the other, about three, that their samples don't overlap.
+
+**Test.** `WaitingPeerTest.allStartBesideABadLinkThoughTheNodeBetweenIsBehind`. `aNodeThatIsBehindJoinsNoDrillsFolderToTheRealOne` fails if reports are passed on without the comparison.

@@ -117,7 +117,7 @@ public final class Node {
                         stateMachines.create(reactor, shard, archive),
                         () -> view.placement().featureLevel());
         shared = new Replicas.Shared(
-                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure);
+                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure, lineage);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }
 

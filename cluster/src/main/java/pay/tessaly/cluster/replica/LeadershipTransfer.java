@@ -2,6 +2,7 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ final class LeadershipTransfer {
     private final int shardId;
     private final int replicaId;
     private final Map<Integer, Long> unwillingUntilMs = new HashMap<>();
+    private final Map<Integer, Long> impairedUntilMs = new HashMap<>();
     private long handBackAtMs = Long.MIN_VALUE;
     private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
@@ -48,14 +50,10 @@ final class LeadershipTransfer {
         if (departure.hasBegun()) {
             return leave(placement, group, busy);
         }
-        long nowMs = reactor.loop().nowMs();
-        Optional<Integer> reachable = isIsolated(2 * ISOLATION_MS)
-                ? keepingUp(placement, group)
-                        .filter(other -> nowMs >= unwillingUntilMs.getOrDefault(other, nowMs))
-                        .findFirst()
-                : Optional.empty();
-        return reachable.orElseGet(
-                () -> reactor.view().health().isImpaired() ? stepDown(group) : handBack(placement, group, busy));
+        Optional<Integer> reachable =
+                isIsolated(2 * ISOLATION_MS) ? willing(placement, group).findFirst() : Optional.empty();
+        return reachable.orElseGet(() ->
+                reactor.view().health().isImpaired() ? stepDown(placement, group) : handBack(placement, group, busy));
     }
 
     /** Whether the peers must be told not to hand the shard to this replica. */
@@ -73,6 +71,14 @@ final class LeadershipTransfer {
         }
     }
 
+    void onImpaired(int other) {
+        impairedUntilMs.put(other, reactor.loop().nowMs() + ISOLATION_MS);
+    }
+
+    private boolean says(Map<Integer, Long> untilMs, int other) {
+        return reactor.loop().nowMs() < untilMs.getOrDefault(other, Long.MIN_VALUE);
+    }
+
     /** One follower is enough to keep a leader in office, where most nodes can't reach it. */
     private boolean isIsolated(long forMs) {
         return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs()) && isV04();
@@ -83,13 +89,20 @@ final class LeadershipTransfer {
     }
 
     /**
-     * An impaired leader waits for no turn. It hands over only to the directory's choice, so two such nodes never pass a
-     * shard back and forth. With a full disk, the placement that has that choice may never be saved.
+     * An impaired leader waits for no turn. It hands over to the directory's choice or, if that one is unwilling, to a healthy
+     * peer, so two such nodes never pass a shard back and forth. With a full disk, the placement that has that choice may never
+     * be saved.
      */
-    private int stepDown(Consensus group) {
+    private int stepDown(Placement placement, Consensus group) {
         int preferred = requireNonNull(reactor.view().settings().newest())
                 .shard(shardId)
                 .preferred();
+        if (isV04() && says(unwillingUntilMs, preferred) && !isIsolated(ISOLATION_MS)) {
+            return willing(placement, group)
+                    .filter(other -> !says(impairedUntilMs, other))
+                    .findFirst()
+                    .orElse(Shard.NO_REPLICA_ID);
+        }
         boolean isDue = reactor.loop().nowMs() >= soonestHandBackMs;
         return preferred != replicaId && isDue && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, preferred)
                 ? preferred
@@ -104,9 +117,15 @@ final class LeadershipTransfer {
                 .orElse(Shard.NO_REPLICA_ID);
     }
 
+    private Stream<Integer> willing(Placement placement, Consensus group) {
+        return keepingUp(placement, group).filter(other -> !says(unwillingUntilMs, other));
+    }
+
+    /** The healthy come first. */
     private Stream<Integer> keepingUp(Placement placement, Consensus group) {
         return placement.shard(shardId).succession().stream()
-                .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other));
+                .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other))
+                .sorted(Comparator.comparing(other -> says(impairedUntilMs, other)));
     }
 
     /** The preferred leader may always trail. It is near enough if the append that starts a hand-over gives it the whole log. */

@@ -101,6 +101,7 @@ public final class LineageCheck {
     private final List<String> seeds;
     private final Map<Integer, Lineage> own;
     private final Map<String, Verdict> verdicts = new ConcurrentHashMap<>();
+    private final Map<String, Map<Integer, Lineage>> shown = new ConcurrentHashMap<>();
     private final Set<String> unansweredPeers = ConcurrentHashMap.newKeySet();
     private final Set<String> toAsk = ConcurrentHashMap.newKeySet();
     private final Set<String> serving = new TreeSet<>();
@@ -183,6 +184,17 @@ public final class LineageCheck {
         return allowed;
     }
 
+    /** Whether two other nodes have shown this one that they are of one history. Any thread may call it. */
+    boolean vouchesFor(String one, String other) {
+        Map<Integer, Lineage> ofOne = shown.get(one);
+        Map<Integer, Lineage> ofOther = shown.get(other);
+        return ofOne != null
+                && ofOther != null
+                && ofOne.entrySet().stream()
+                        .allMatch(each -> !ofOther.containsKey(each.getKey())
+                                || each.getValue().isProvedSameAs(ofOther.get(each.getKey())));
+    }
+
     /** Empty unless this node's folder is the one that doesn't belong. */
     public String whyRefused() {
         return !refused ? "" : outranked ? OUTRANKED : REFUSAL;
@@ -216,6 +228,7 @@ public final class LineageCheck {
         } else if (theirs.nonce != nonce) {
             return;
         }
+        shown.put(from, theirs.shards);
         if (theirs.hasServed) {
             serving.add(from);
         } else {

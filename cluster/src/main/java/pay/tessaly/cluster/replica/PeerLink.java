@@ -34,7 +34,9 @@ final class PeerLink {
         /** A whole message for the receiver to pass on: see {@link Probes}. Since V0_4, like the next. */
         FORWARD,
         /** A probe that was passed on, and is answered the same way. */
-        PROBE_VIA;
+        PROBE_VIA,
+        /** The sender should be handed the shard only if no other can take it. Since V0_4. */
+        IMPAIRED;
 
         static final List<Kind> ALL = List.of(values());
     }
@@ -78,8 +80,8 @@ final class PeerLink {
         send(via, Kind.FORWARD, out -> envelope(to, kind, body).write(out.number(to)));
     }
 
-    void forward(Decoder message) {
-        transmit(readReplicaId(message), message::copyRest);
+    void forward(int to, Decoder message) {
+        transmit(to, message::copyRest);
     }
 
     int readReplicaId(Decoder message) {

@@ -37,7 +37,8 @@ public final class Replicas {
             Storage storage,
             StateMachine.Factory stateMachines,
             Semaphore imports,
-            Departure departure) {}
+            Departure departure,
+            LineageCheck lineage) {}
 
     private final Reactor reactor;
     private final Shared shared;

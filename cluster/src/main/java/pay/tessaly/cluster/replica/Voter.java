@@ -185,6 +185,9 @@ final class Voter implements Consensus.Owner {
         if (handOver.isUnwilling(shard(), batcher != null)) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
+        if (isV04() && reactor.view().health().isImpaired()) {
+            peers.broadcast(Kind.IMPAIRED, _ -> {});
+        }
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -247,18 +250,14 @@ final class Voter implements Consensus.Owner {
             }
             case PROBE -> onProbe(from, message.number());
             case PROBE_VIA -> report(from, peers.readReplicaId(message), message.number());
-            case FORWARD -> {
-                // One that has caught up talks to no node of another history, so it joins none to this one.
-                if (rule.hasReachedFloor()) {
-                    peers.forward(message);
-                }
-            }
+            case FORWARD -> forward(from, peers.readReplicaId(message), message);
             case FLOOR -> {
                 rule.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
             }
             case REPORT -> onReport(from, RestartRule.Report.read(message));
             case LEAVING -> handOver.onUnwilling(from, shard());
+            case IMPAIRED -> handOver.onImpaired(from);
             case STOPPING -> {
                 if (mayStop(from)) {
                     peers.send(from, Kind.MAY_STOP, _ -> {});
@@ -274,6 +273,18 @@ final class Voter implements Consensus.Owner {
                 rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
             case PRESENT -> roll.onAnswer(from, RollCall.Answer.read(message));
+        }
+    }
+
+    /**
+     * It must join no two histories. One that has caught up talks to no node of another. One that is behind may be from
+     * before a fork, and agree with both sides, so it compares them.
+     */
+    private void forward(int from, int to, Decoder message) {
+        Placement placement = reactor.view().placement();
+        if (rule.hasReachedFloor()
+                || shared.lineage().vouchesFor(placement.address(shardId, from), placement.address(shardId, to))) {
+            peers.forward(to, message);
         }
     }
 

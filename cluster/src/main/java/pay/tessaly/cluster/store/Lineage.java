@@ -66,6 +66,13 @@ public record Lineage(List<Sample> samples, LogPosition end) implements Encodabl
                                 .anyMatch(their -> own.position.equals(their.position) && !own.equals(their)));
     }
 
+    /** For two that are both cut to their {@link #recent} samples: these must overlap, or a fork could lie before them. */
+    public boolean isProvedSameAs(Lineage other) {
+        return equals(EMPTY)
+                || other.equals(EMPTY)
+                || (samples.stream().anyMatch(other.samples::contains) && !conflictsWith(other));
+    }
+
     /** An index has one term, and terms never fall. */
     private static boolean fitOneLog(LogPosition one, LogPosition other) {
         int byTerm = Integer.compare(one.term(), other.term());

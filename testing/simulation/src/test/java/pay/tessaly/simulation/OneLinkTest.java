@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -52,6 +53,70 @@ class OneLinkTest {
         time.passMs(5000);
 
         assertThat(replies).hasSize(200).allMatch(reply -> reply.status() == 200);
+    }
+
+    /** The directory moves the lead by itself only if it can't hear the leader, and its own shard's replicas can. */
+    @ParameterizedTest
+    @CsvSource({"0,true", "0,false", "1,true", "1,false"})
+    void aLeaderThatReachesOnlyItsFollowersLeavesItsShardWithTheHealthyOne(int shardId, boolean ailsFirst) {
+        Shard shard = settle(shardId);
+        Machine leader = world.machine(shard.node(shard.preferred()));
+        Machine ailing = world.machine(shard.node(shard.succession().get(1)));
+        Machine healthy = world.machine(shard.node(shard.succession().get(2)));
+        ailing.disk().setNearlyFull(ailsFirst);
+        time.passMs(8000);
+        long term = termOf(shard);
+        Set<Machine> others = new HashSet<>(world.machines());
+        others.removeAll(Set.of(leader, ailing, healthy));
+        cut(leader, others);
+        ailing.disk().setNearlyFull(true);
+        time.passMs(8000);
+
+        assertThat(healthy.leads(shard.id())).isTrue();
+        assertThat(termOf(shard)).isLessThanOrEqualTo(term + (ailsFirst ? 1 : 2));
+    }
+
+    @Test
+    void twoImpairedFollowersDoNotPassAShardBackAndForth() {
+        Shard shard = settle(1);
+        shard.succession().stream()
+                .skip(1)
+                .forEach(each -> world.machine(shard.node(each)).disk().setNearlyFull(true));
+        time.passMs(8000);
+        long term = termOf(shard);
+        leaveOneLink(shard);
+        time.passMs(20_000);
+
+        assertThat(linkedTo(shard).leads(shard.id())).isTrue();
+        assertThat(termOf(shard)).isEqualTo(term + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 15, 40})
+    void losingTwoZonesOfFiveIsolatesNobody(int nodes) {
+        World zoned = new World(
+                time,
+                Shape.small(time).withNodes(nodes, 5).withShards(nodes / 2, 2).withReplicas(5, 5));
+        zoned.found();
+        time.passMs(15_000);
+        List<Machine> survivors = new ArrayList<>();
+        for (int each = 0; each < nodes; each++) {
+            Machine machine = zoned.machines().get(each);
+            if (each % 5 == 1 || each % 5 == 4) {
+                machine.cutPower();
+            } else {
+                survivors.add(machine);
+            }
+        }
+        List<Shard> ledBySurvivors = zoned.placement().orElseThrow().shards().stream()
+                .filter(shard -> zoned.machine(shard.node(shard.preferred())).isUp())
+                .toList();
+        time.passMs(20_000);
+
+        assertThat(ledBySurvivors)
+                .isNotEmpty()
+                .allMatch(shard -> zoned.machine(shard.node(shard.preferred())).leads(shard.id()));
+        assertThat(survivors).allMatch(each -> each.node().whyNotReady().isEmpty());
     }
 
     @Test
@@ -110,10 +175,14 @@ class OneLinkTest {
         Set<Machine> others = new HashSet<>(world.machines());
         others.remove(leader);
         others.remove(linkedTo(shard));
+        cut(leader, others);
+        return others;
+    }
+
+    private void cut(Machine leader, Set<Machine> others) {
         world.wires().add(new Wires.Trouble(Set.of(leader), others, 1, 0, false));
         world.wires().add(new Wires.Trouble(others, Set.of(leader), 1, 0, false));
         time.passMs(15_000);
-        return others;
     }
 
     private Machine linkedTo(Shard shard) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Wires;
@@ -55,19 +58,52 @@ class WaitingPeerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "power-cut-beside-bad-link-stops-shards", withExceptions = AssertionError.class)
     void allStartBesideABadLinkThoughTheNodeBetweenIsBehind() {
         World world = foundedAt(FeatureLevel.LATEST);
         Machine between = world.machine("n1");
         between.kill();
         time.passMs(3000);
-        world.client().await("PUT", "/v1/checkouts/c", """
-                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 5}]}""");
+        world.client().await("PUT", "/v1/checkouts/c", Probe.CHECKOUT);
         cut(world, world.machine("n0"), world.machine("n2"));
         List.of("n0", "n2").forEach(name -> restart(world.machine(name)));
         between.start();
 
         assertServes(world);
+    }
+
+    /** The node between is from before the copy was made, so it agrees with both. Restarts put the fork far back. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12})
+    void aNodeThatIsBehindJoinsNoDrillsFolderToTheRealOne(int restartsOfTheDrill) {
+        World world = foundedAt(FeatureLevel.LATEST);
+        world.machines().forEach(Machine::kill);
+        World drill = new World(time, world.shape());
+        world.machines()
+                .forEach(each -> drill.addMachine().replaceDisk(each.disk().copy()));
+        Machine between = world.machine("n1");
+        MemoryDisk old = between.disk().copy();
+        world.machines().forEach(Machine::start);
+        world.client().await("PUT", "/v1/checkouts/real?wait=5", Probe.CHECKOUT);
+        time.passMs(2000);
+        world.machines().forEach(Machine::kill);
+        for (int run = 0; run <= restartsOfTheDrill; run++) {
+            drill.machines().forEach(Machine::start);
+            for (int order = 0; order < 5; order++) {
+                drill.client().await("PUT", "/v1/checkouts/drill" + run + "-" + order + "?wait=5", Probe.CHECKOUT);
+            }
+            time.passMs(2000);
+            drill.machines().forEach(Machine::kill);
+        }
+        between.replaceDisk(old);
+        world.machine("n2").replaceDisk(drill.machine("n2").disk().copy());
+        cut(world, world.machine("n0"), world.machine("n2"));
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(
+                        () -> IntStream.range(0, 3)
+                                .anyMatch(shard -> world.machines().stream().anyMatch(each -> each.leads(shard))),
+                        30_000))
+                .isFalse();
     }
 
     private static Runnable cut(World world, Machine one, Machine other) {

@@ -36,7 +36,8 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         ROLL_CALL,
         PRESENT,
         FORWARD,
-        PROBE_VIA
+        PROBE_VIA,
+        IMPAIRED
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {
