@@ -7,11 +7,14 @@ Clearing read 4,000 for a gateway that held 5,000, and `reconcile` passed.
 
 **Cause.** A row without a reference goes to the shard of its id, and the callback to the shard of its checkout or seller. Neither knows of the other.
 
-**Fix.** The feed's reader reads the operation at the gateway by the row's id, and gives the row its reference before it picks the shard (`BareFailures`). The row is then booked like any other, once, and needs no operator. Nothing changes in `apply` or between nodes.
+**Fix.** The feed's reader reads the operation at the gateway by the row's id, and gives the row its reference before it picks the shard (`BareFailures`). The row is then booked like any other, once, and needs no operator.
+
+That left the rows whose id the gateway disowns, shows without the reference, or fails to show 8 times in a row. Waiting for the read without a limit would let one id stop the feed for good, and an index of operations across shards seemed to be needed.
+But the row's shard follows from the operation's id, which the failure has too. So a shard that has booked a failure tells that one (`FailureCourier`), and saves how far it has told. There the row opens no break if it comes later,
+and otherwise its break closes as `matched`, which takes back its resolution (`UnknownFailures`). A row of an unknown type [is paired in the same way](failure-row-of-unknown-type-counts-twice.md).
 
 **Cost.** One request for each such row, whenever its page is read, and the page waits for them. A page's rows are all parsed before they are sorted.
+From the level of 0.4 each late failure costs a command and a record on a second shard, and its own shard commits its progress. After the upgrade the older failures are told once.
+A backup cuts the shards one by one. So if such a row's callback comes during the cut, a restore can have the notice without the failure, whose loss then shows in no break.
 
-**What stays open.** If the gateway disowns the id, shows it without the reference, or fails 8 reads in a row (14 s or more), the row is an `unknown_row` as before. Resolved as money moved, it counts twice with a later callback.
-Waiting for the read without a limit would close the last case, but one id that always gets a 500 would then stop the feed for good, and with it every payment in doubt. The rest needs an index of operations across shards.
-
-**Test.** `BareFailureRowTest`. Its `andThenIsNotTakenAgainAfterItsResolution` is expected to fail.
+**Test.** `BareFailureRowTest`.

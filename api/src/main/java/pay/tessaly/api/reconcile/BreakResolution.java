@@ -119,6 +119,10 @@ final class BreakResolution {
             throw body.invalid(
                     "direction", isUnknown ? DIRECTION_RULE : "is only for a break whose cause is unknown_row");
         }
+        if (isUnknown && now.resolution() == Break.Resolution.MATCHED) {
+            // The row is a failure that is booked, so its money has moved once, whichever way the caller says.
+            return;
+        }
         if (now.isOpen() && version != 0 && now.version() != version) {
             throw new Problem(409, "break_changed", "the break has changed since that version; look at it again");
         }

@@ -1,14 +1,16 @@
 package pay.tessaly.backoffice.reconcile;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 
 /**
  * The failures' rows on one page that have none of the cluster's references. Each gets its operation's from the gateway, and so
- * goes to the shard that hears its callback. Any other shard would count the failure a second time.
+ * goes to the shard that books it. Another reading of the page may find no reference, so the shard of its id gets it in either case.
  */
 final class BareFailures {
     private static final long PAUSE_MS = 2000;
@@ -21,6 +23,7 @@ final class BareFailures {
     private final List<Settlements.Row> rows;
     private final References references;
     private final ArrayDeque<Integer> places = new ArrayDeque<>();
+    private final Set<Long> completed = new HashSet<>();
     private int lanes;
 
     /** @param rows they are changed in place */
@@ -37,6 +40,10 @@ final class BareFailures {
 
     boolean isEmpty() {
         return places.isEmpty();
+    }
+
+    boolean hasCompleted(Settlements.Row row) {
+        return !completed.isEmpty() && completed.contains(row.seq());
     }
 
     /** Runs on the reactor. Each lane has one request at a time. */
@@ -61,6 +68,7 @@ final class BareFailures {
                 reference -> {
                     if (references.parse(reference) != null) {
                         rows.set(place, new Settlements.Row(row.seq(), row.movement(), reference));
+                        completed.add(row.seq());
                     }
                     loop.execute(() -> readNext(gateway, loop, 0, done));
                 },

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -220,11 +221,11 @@ final class FeedReader {
         long afterSeq = page.lastSeq;
         offReactor(page, () -> {
             List<Settlements.Row> parsed = take(rows, afterSeq, page.fullSeq);
+            BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
             Consumer<Placement> sorting = owners -> {
-                Chunk chunk = sort(parsed, afterSeq, owners);
+                Chunk chunk = sort(parsed, bare, afterSeq, owners);
                 reactor.loop().execute(() -> add(chunk, page, askedMs));
             };
-            BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
             if (bare.isEmpty()) {
                 sorting.accept(placement);
                 return;
@@ -251,7 +252,7 @@ final class FeedReader {
         return taken;
     }
 
-    private static Chunk sort(List<Settlements.Row> rows, long afterSeq, Placement placement) {
+    private static Chunk sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
         Encoder scratch = new Encoder();
@@ -277,6 +278,16 @@ final class FeedReader {
             Shard child = isSplitting ? placement.nextOwner(kind, id) : shard;
             if (child.id() != shard.id()) {
                 WaitingRows.pack(row, byShard.computeIfAbsent(child.id(), _ -> new Encoder(4096)), scratch);
+            }
+            if (bare.hasCompleted(row)) {
+                Stream.of(
+                                placement.owner(ShardKinds.CHECKOUT, movement.id()),
+                                placement.nextOwner(ShardKinds.CHECKOUT, movement.id()))
+                        .map(Shard::id)
+                        .distinct()
+                        .filter(other -> other != shard.id() && other != child.id())
+                        .forEach(other ->
+                                WaitingRows.pack(row, byShard.computeIfAbsent(other, _ -> new Encoder(4096)), scratch));
             }
             lastSeq = row.seq();
         }

@@ -34,12 +34,18 @@ record MatchKeys(References references, int gateways, Books books) {
     /** The row as it waits, with all that shows its gateway. One whose reference needn't tell has that as its parent, which its break keeps. */
     Settlements.Row placed(Settlements.Row row, int gateway) {
         Movement read = row.movement();
-        String name = GATEWAY + (gateway + 1);
         if (read.type().isUnknown() || (read.type().isFailure() && references.parse(row.reference()) == null)) {
-            var named = new Movement(read.id(), read.type(), read.currency(), read.amount(), name, read.detail());
-            return new Settlements.Row(row.seq(), named, row.reference());
+            return new Settlements.Row(row.seq(), placed(read, gateway), row.reference());
         }
-        return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, name) : row;
+        return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
+    }
+
+    static Movement placed(Movement row, int gateway) {
+        return new Movement(row.id(), row.type(), row.currency(), row.amount(), nameOf(gateway), row.detail());
+    }
+
+    private static String nameOf(int gateway) {
+        return GATEWAY + (gateway + 1);
     }
 
     /** That of a break's row. With several, it is unknown for one that release 0.3 read, and that has no owner. */

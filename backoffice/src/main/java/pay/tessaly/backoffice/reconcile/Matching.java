@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -25,6 +26,7 @@ import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
@@ -71,6 +73,7 @@ final class Matching {
     private final Books books;
     private final References references;
     private final Consumer<ReconcileCommand> lateFacts;
+    private final Predicate<ReconcileCommand.TakeBack> forward;
     private final List<FeedCursor> cursors;
     private final MatchKeys keys;
     private final WaitingRows rows;
@@ -89,17 +92,20 @@ final class Matching {
     private long rowsJudgedMs = NEVER;
     private long recordsJudgedMs = NEVER;
 
+    /** @param forward see {@link FailureCourier#forward} */
     Matching(
             Archive archive,
             Reconciliation state,
             References references,
             int gateways,
             Consumer<ReconcileCommand> lateFacts,
+            Predicate<ReconcileCommand.TakeBack> forward,
             long nowMs) {
         this.archive = archive;
         this.books = state.books();
         this.references = references;
         this.lateFacts = lateFacts;
+        this.forward = forward;
         keys = new MatchKeys(references, gateways, books);
         rows = new WaitingRows(keys);
         cursors = IntStream.range(0, gateways).mapToObj(FeedCursor::new).toList();
@@ -277,6 +283,9 @@ final class Matching {
             return false;
         }
         OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+        if (ref != null && movement.type().isFailure() && !isOwn(ref)) {
+            return forward(new ReconcileCommand.TakeBack(movement, ref));
+        }
         if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
             // Around a split both shards are sent the row, and the other one judges it.
             return true;
@@ -308,6 +317,21 @@ final class Matching {
         }
         Archive.Item record = archive.find(sagaKey);
         return record == null ? report(row, ref, List.of()) : reportOnceScanned(straggler, ref, record);
+    }
+
+    private boolean isOwn(OperationRef ref) {
+        return (ref.kind() == OperationRef.Kind.PAYOUT) == (books instanceof PayoutBooks)
+                && books.ownership().owns(ref.owner());
+    }
+
+    /** The row may have got its reference in this reading of the feed, and not in the one that its owner had. */
+    private boolean forward(ReconcileCommand.TakeBack failure) {
+        boolean isTaken = forward.test(failure);
+        changed |= isTaken;
+        if (!isTaken) {
+            leaveRoundOpen();
+        }
+        return isTaken;
     }
 
     /** Unlike a saga's own row, a late fact doesn't wait for its saga to end. */

@@ -54,6 +54,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     private final Mending mending;
     private final FailureTotals failures;
     private final ResolvedRows resolvedRows;
+    private final FailureCourier courier;
     private final FeedWitness witness;
     private final Runnable stopWitnessing;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
@@ -85,8 +86,15 @@ final class Reconciler implements StateMachineExtension.Duty {
         mending = new Mending(extension.archive(), state, references, this::propose);
         failures = new FailureTotals(state, extension.feeds().size());
         resolvedRows = new ResolvedRows(state, extension.feeds().size());
+        courier = new FailureCourier(reactor, state, extension.feeds().size(), this::propose);
         matching = new Matching(
-                extension.archive(), state, references, extension.feeds().size(), this::propose, startedMs);
+                extension.archive(),
+                state,
+                references,
+                extension.feeds().size(),
+                this::propose,
+                courier::forward,
+                startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
         stopWitnessing = extension.shardFeed().attach(witness);
         stopMeasuring = extension.meters().watch(this::measure);
@@ -169,6 +177,7 @@ final class Reconciler implements StateMachineExtension.Duty {
             });
         }
         commit(nowMs);
+        courier.tick();
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
             positions.values().forEach(keeper -> keeper.tick(nowMs));
         }
@@ -269,11 +278,16 @@ final class Reconciler implements StateMachineExtension.Duty {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
+            case ReconcileCommand.FailedElsewhere told ->
+                state.books().level().atLeast(FeatureLevel.V0_4)
+                        ? redirect(told.failure().id())
+                        : Answer.unavailable("the shard has yet to be upgraded");
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
             case ReconcileCommand.Correct _,
                     ReconcileCommand.PostAgain _,
                     ReconcileCommand.Mended _,
+                    ReconcileCommand.Told _,
                     ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;

@@ -12,16 +12,17 @@ import pay.tessaly.money.reconcile.Sums;
 final class ResolvedRows {
     private static final int BREAKS_PER_TURN = 200;
 
-    private record Resolved(String subject, int gateway, String currency, long net) {}
+    private record Resolved(int number, String subject, int gateway, String currency, long net) {}
 
     private final Reconciliation state;
     private final int gateways;
 
-    /** The breaks that haven't been looked at. An unknown row's never changes once it is resolved. */
+    /** The breaks that haven't been looked at. Once an unknown row's is resolved, only a withdrawal changes it. */
     private final BitSet unseen = new BitSet();
 
     private final List<Resolved> resolved = new ArrayList<>();
     private int lastBreak;
+    private int withdrawals;
 
     ResolvedRows(Reconciliation state, int gateways) {
         this.state = state;
@@ -30,6 +31,11 @@ final class ResolvedRows {
 
     /** Returns whether more are left. */
     boolean work() {
+        if (withdrawals != state.breaks().withdrawals()) {
+            withdrawals = state.breaks().withdrawals();
+            resolved.forEach(row -> unseen.set(row.number));
+            resolved.clear();
+        }
         unseen.set(lastBreak + 1, state.breaks().count() + 1);
         lastBreak = state.breaks().count();
         BitSet closed = (BitSet) unseen.clone();
@@ -49,7 +55,7 @@ final class ResolvedRows {
         MatchKeys.gatewayOf(row, gateways)
                 .ifPresent(gateway -> row.amounts()
                         .forEach((currency, net) ->
-                                resolved.add(new Resolved(found.subject(), gateway, currency, net))));
+                                resolved.add(new Resolved(found.number(), found.subject(), gateway, currency, net))));
     }
 
     /** After a split both shards have a break, and its owner counts it. */

@@ -308,6 +308,31 @@ class MatchingTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, UNKNOWN_IN, MATCHED, 0", "0, UNKNOWN_IN, WRITE_OFF, 5", "1, UNKNOWN_OUT, WRITE_OFF, -5"})
+    void anUnknownRowIsOnlyTheFailureOfItsOwnGatewayAndDirection(
+            int gateway, Movement.Type direction, String resolution, long counted) {
+        upgrade();
+        feeds.getLast().add(new Settlements.Row(1, new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd"), ""));
+        pass(30);
+        state.apply(
+                new ReconcileCommand.ResolveUnknown(1, "", Break.Resolution.WRITE_OFF, "n", direction, "", 0), nowMs);
+        ResolvedRows resolved = new ResolvedRows(state, 2);
+        resolved.work();
+
+        for (int copy = 0; copy < 2; copy++) {
+            state.apply(new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), gateway)), nowMs);
+        }
+
+        resolved.work();
+        assertThat(breaks()).containsExactly("UNKNOWN_ROW " + resolution);
+        assertThat(List.of(
+                        resolved.of(1).of("USD").longValueExact(),
+                        state.atGateway().of("USD").longValueExact(),
+                        balance(Account.WRITE_OFFS)))
+                .containsOnly(counted);
+    }
+
     private void upgrade() {
         ledger.upgrade(FeatureLevel.LATEST);
         state.upgrade(FeatureLevel.LATEST);
@@ -339,7 +364,7 @@ class MatchingTest {
     }
 
     private Matching lead() {
-        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), nowMs);
+        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), _ -> true, nowMs);
     }
 
     private void failOver() {

@@ -30,6 +30,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
     private final Books books;
     private final BitSet open = new BitSet();
     private int count;
+    private int withdrawals;
 
     /** Of the breaks that are opened from now on. */
     private int series;
@@ -197,29 +198,52 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 cause.seller());
     }
 
+    /** An unknown row as an operator understands it, or null if its break can't be resolved so. */
+    static @Nullable Difference asTold(Break found, ReconcileCommand.ResolveUnknown asked) {
+        Difference row = found.difference();
+        if (row.cause() != Difference.Cause.UNKNOWN_ROW || !canResolve(found, asked.how())) {
+            return null;
+        }
+        Movement read = row.either();
+        return row.withRow(
+                asked.currency().isEmpty()
+                        ? read.as(asked.type())
+                        : new Movement(
+                                read.id(),
+                                asked.type(),
+                                asked.currency(),
+                                asked.amount(),
+                                read.parent(),
+                                read.detail()));
+    }
+
     /**
      * Resolves the break of a row that wasn't understood, now that an operator has said which way its money went.
      *
      * @param cleared gets what the entries add to the clearing account
      */
-    Reply resolveUnknown(ReconcileCommand.ResolveUnknown asked, Sums cleared, long nowMs) {
-        Break found = find(asked.number());
-        if (found == null) {
-            return Verdict.NOT_FOUND;
-        }
-        Difference row = found.difference();
-        if (row.cause() != Difference.Cause.UNKNOWN_ROW || !canResolve(found, asked.how())) {
-            return Reply.of(found);
-        }
-        Movement read = row.either();
-        Movement told = asked.currency().isEmpty()
-                ? read.as(asked.type())
-                : new Movement(read.id(), asked.type(), asked.currency(), asked.amount(), read.parent(), read.detail());
-        Difference known = new Difference(row.cause(), told, null, row.reference(), row.checkout(), row.seller());
+    void resolveUnknown(
+            Break found, Difference known, ReconcileCommand.ResolveUnknown asked, Sums cleared, long nowMs) {
         Break resolved = save(found.resolved(known, asked.how(), asked.note(), asked.keyName(), nowMs));
         moveToSuspense(resolved, 1, cleared, nowMs);
         moveFromSuspense(resolved, 1, nowMs);
-        return Reply.of(resolved);
+    }
+
+    /** Closes the break of an unknown row whose money is booked otherwise, and takes back what it has posted. */
+    void withdraw(int number, Sums cleared, long nowMs) {
+        Break found = requireNonNull(find(number));
+        Difference row = found.difference();
+        if (found.isOpen() || !row.amounts().isEmpty()) {
+            moveFromSuspense(found, -1, nowMs);
+            moveToSuspense(found, -1, cleared, nowMs);
+            save(found.changed(row.withRow(row.either().as(Movement.Type.UNKNOWN)), Break.Resolution.MATCHED, nowMs));
+            withdrawals++;
+        }
+    }
+
+    /** It rises whenever a resolved unknown row may have changed. It isn't saved. */
+    public int withdrawals() {
+        return withdrawals;
     }
 
     private static boolean canResolve(Break found, Break.Resolution how) {

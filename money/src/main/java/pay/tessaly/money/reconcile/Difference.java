@@ -102,6 +102,10 @@ public record Difference(
         return new Difference(Cause.MISSING_AT_GATEWAY, null, either(), "", checkout, seller);
     }
 
+    Difference withRow(Movement row) {
+        return new Difference(cause, row, inLedger, reference, checkout, seller);
+    }
+
     Difference because(Cause other) {
         return new Difference(other, atGateway, inLedger, reference, checkout, seller);
     }

@@ -71,6 +71,16 @@ public sealed interface ReconcileCommand extends Encodable {
     /** The shard's cluster was restored. Only the leader proposes it, since V0_4. */
     record StartSeries(int series) implements ReconcileCommand {}
 
+    /**
+     * A shard has booked this failure, and tells the checkout shard of its id. Since V0_4.
+     *
+     * @param failure its parent is its gateway's name, as in a row that names no owner
+     */
+    record FailedElsewhere(Movement failure) implements ReconcileCommand {}
+
+    /** The failures among this many of the shard's late facts have been told. Only the leader proposes it, since V0_4. */
+    record Told(int lateFacts) implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -97,6 +107,8 @@ public sealed interface ReconcileCommand extends Encodable {
             case StartSeries(int series) -> out.number(81).number(series);
             case PostAgain(Break resolved) -> resolved.write(out.number(33));
             case Mended() -> out.number(31);
+            case FailedElsewhere(Movement failure) -> failure.write(out.number(34));
+            case Told(int lateFacts) -> out.number(35).number(lateFacts);
             case BookRow(Movement row, int gateway) ->
                 row.write(gateway == 0 ? out.number(3) : out.number(32).number(gateway));
             case ResolveUnknown asked -> {
@@ -151,6 +163,8 @@ public sealed interface ReconcileCommand extends Encodable {
             }
             case 33 -> new PostAgain(Break.read(in));
             case 31 -> new Mended();
+            case 34 -> new FailedElsewhere(Movement.read(in));
+            case 35 -> new Told(in.count());
             case 81 -> new StartSeries(in.count());
             case 80 ->
                 new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->

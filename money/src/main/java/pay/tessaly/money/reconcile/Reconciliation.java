@@ -31,11 +31,14 @@ import pay.tessaly.money.saga.Verdict;
  * rows that match never come here one by one.
  */
 public final class Reconciliation implements Encodable {
+    private static final String TOLD_KEY = "!facts-told";
+
     private final int shard;
     private final Archive archive;
     private final Books books;
     private final Breaks breaks;
     private final Failures failures = new Failures(this);
+    private final UnknownFailures unknownFailures;
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
     private final Map<Integer, Position> positions = new TreeMap<>();
@@ -51,6 +54,7 @@ public final class Reconciliation implements Encodable {
         this.archive = archive;
         this.books = books;
         breaks = new Breaks(shard, archive, books);
+        unknownFailures = new UnknownFailures(archive, this);
         books.declines().bookFailuresWith(failures);
         if (books instanceof CheckoutBooks checkouts) {
             checkouts.shard().clawbacks().keepExcessIn(breaks);
@@ -67,12 +71,14 @@ public final class Reconciliation implements Encodable {
             case ReconcileCommand.Resolve asked -> breaks.resolve(asked, nowMs);
             case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
             case ReconcileCommand.BookRow(Movement row, int gateway) -> book(row, gateway, nowMs);
-            case ReconcileCommand.ResolveUnknown asked -> {
-                Sums cleared = new Sums();
-                Reply resolved = breaks.resolveUnknown(asked, cleared, nowMs);
-                atGateway.add(cleared);
-                inLedger.add(cleared);
-                yield resolved;
+            case ReconcileCommand.ResolveUnknown asked -> resolveUnknown(asked, nowMs);
+            case ReconcileCommand.FailedElsewhere(Movement failure) -> {
+                unknownFailures.bookedElsewhere(failure, nowMs);
+                yield Verdict.OK;
+            }
+            case ReconcileCommand.Told(int count) -> {
+                archive.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
+                yield Verdict.OK;
             }
             case ReconcileCommand.Correct(Correction correction) -> {
                 if (books instanceof CheckoutBooks checkouts) {
@@ -101,6 +107,37 @@ public final class Reconciliation implements Encodable {
         };
     }
 
+    /** Answers with the break as it now is. */
+    private Reply resolveUnknown(ReconcileCommand.ResolveUnknown asked, long nowMs) {
+        Break found = breaks.find(asked.number());
+        if (found == null) {
+            return Verdict.NOT_FOUND;
+        }
+        Difference known = Breaks.asTold(found, asked);
+        if (known == null) {
+            return Reply.of(found);
+        }
+        boolean mayBeFailure = keepsDeclines() && !known.amounts().isEmpty();
+        if (mayBeFailure && unknownFailures.isBooked(known.either(), known.owner())) {
+            withdraw(found.number(), nowMs);
+        } else {
+            Sums cleared = new Sums();
+            breaks.resolveUnknown(found, known, asked, cleared, nowMs);
+            countOnBothSides(cleared);
+            if (mayBeFailure) {
+                unknownFailures.await(known.either(), known.owner(), found.number());
+            }
+        }
+        return Reply.of(requireNonNull(breaks.find(found.number())));
+    }
+
+    /** An unknown row has turned out to be a failure that is booked. */
+    void withdraw(int breakNumber, long nowMs) {
+        Sums cleared = new Sums();
+        breaks.withdraw(breakNumber, cleared, nowMs);
+        countOnBothSides(cleared);
+    }
+
     private Reply reinstate(ReconcileCommand.Reinstate record, long nowMs) {
         if (books instanceof CheckoutBooks(Orchestrator checkouts, Supplier<Effects> effects)) {
             Consumer<Boolean> lateFacts = withoutWins -> record.lateFacts().stream()
@@ -118,9 +155,17 @@ public final class Reconciliation implements Encodable {
         atGateway.add(advance.matchedSums());
         inLedger.add(advance.matchedSums());
         for (Difference reported : advance.found()) {
+            boolean isBare =
+                    reported.either().type().isFailure() && reported.owner().isEmpty();
+            if (isBare && unknownFailures.isBooked(reported.either(), "")) {
+                continue;
+            }
             Difference found = failures.unknownIfStray(reported);
             if (found.cause() == Difference.Cause.UNKNOWN_ROW) {
                 breaks.add(found, inLedger, nowMs);
+                if (isBare) {
+                    unknownFailures.await(reported.either(), "", breaks.count());
+                }
             } else if (!keepsDeclines() || !failures.explain(found, nowMs)) {
                 raise(found, nowMs);
             }
@@ -160,6 +205,11 @@ public final class Reconciliation implements Encodable {
         if (side != null) {
             sums.add(side.currency(), side.net());
         }
+    }
+
+    private void countOnBothSides(Sums cleared) {
+        atGateway.add(cleared);
+        inLedger.add(cleared);
     }
 
     void countOnBothSides(Movement movement) {
@@ -210,6 +260,9 @@ public final class Reconciliation implements Encodable {
         record(new Booked(fact, checkoutOf(parent), seller), 0, isTransfer ? parent.part() : "", isSilent, nowMs);
         if (fact.type().isFailure()) {
             countFailure(fact, parent.owner(), nowMs);
+            if (keepsDeclines()) {
+                unknownFailures.bookedHere(fact, parent.owner(), nowMs);
+            }
         }
     }
 
@@ -291,6 +344,12 @@ public final class Reconciliation implements Encodable {
     /** Whether its leader has yet to look for what earlier releases booked wrongly. */
     public boolean needsMending() {
         return needsMending;
+    }
+
+    /** See {@link ReconcileCommand.Told}. */
+    public int factsTold() {
+        Archive.Item told = archive.find(TOLD_KEY);
+        return told == null ? 0 : told.value().count();
     }
 
     private long positionOf(int lateFact) {

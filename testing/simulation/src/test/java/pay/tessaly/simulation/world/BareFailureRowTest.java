@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
 
 /** A failure's row that lacks its operation's reference. */
 class BareFailureRowTest extends DoubtWorld {
@@ -28,9 +32,13 @@ class BareFailureRowTest extends DoubtWorld {
 
     /** The feed gets the row, and for a while every read by id gets this answer. */
     private void listFailure(Response toReads, long forMs) {
+        list("capture_failure,", toReads, forMs);
+    }
+
+    private void list(String typeAndReference, Response toReads, long forMs) {
         String before = world.gateway().settlements();
         String feed = before
-                + "%d,%s,capture_failure,,,USD,%s,t\n".formatted(before.lines().count(), capture[1], capture[6]);
+                + "%d,%s,%s,,USD,%s,t\n".formatted(before.lines().count(), capture[1], typeAndReference, capture[6]);
         long untilMs = time.nowMs() + forMs;
         world.gateway()
                 .intercept(request -> request.target().startsWith("/v1/operations/") && time.nowMs() < untilMs
@@ -84,21 +92,107 @@ class BareFailureRowTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "resolved-failure-row-is-taken-twice", withExceptions = AssertionError.class)
     void andThenIsNotTakenAgainAfterItsResolution() {
         listFailure(json(404, "{}"), 1_000_000);
-        String id = world.client().get(BREAKS).findValuesAsString("id").getFirst();
-        world.client().await("POST", BREAKS + '/' + id + "/resolve", """
-                {"resolution": "write_off", "direction": "out", "note": "failed capture"}""");
-        time.passMs(20_000);
+        resolveAsMoneyOut();
         long clearing = clearing();
 
+        callBack();
+
+        assertThat(clearing()).isEqualTo(clearing);
+        assertIsTakenOnce();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void norIsARowOfAnotherType(boolean hasReference, boolean isResolvedFirst) {
+        list("capture_undone," + (hasReference ? capture[3] : ""), json(404, "{}"), 1_000_000);
+        if (isResolvedFirst) {
+            resolveAsMoneyOut();
+            callBack();
+        } else {
+            callBack();
+            resolveAsMoneyOut();
+        }
+
+        assertIsTakenOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void needsNoOperatorOnceItsCallbackHasCome(boolean isRowFirst) {
+        if (isRowFirst) {
+            listFailure(json(404, "{}"), 1_000_000);
+            callBack();
+        } else {
+            callBack();
+            listFailure(json(404, "{}"), 1_000_000);
+        }
+
+        assertIsTakenOnce();
+    }
+
+    /** The payout's shard reads the feed too. Its leader dies, perhaps before it has taken a row that the others have passed. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 200, 300, 400, 500, 600, 700, 800, 900, 1000})
+    void isNotLostBetweenTwoReadingsOfItsPage(long diesAfterMs) {
+        payOut();
+        time.passMs(10_000);
+        String before = world.gateway().settlements();
+        String feed = before
+                + "%d,%s,payout_failure,,,USD,100,t\n"
+                        .formatted(
+                                before.lines().count(),
+                                made(OperationType.PAYOUT).getFirst().id());
+        int[] reads = {0};
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/operations/") && reads[0]++ > 0
+                        ? json(404, "{}")
+                        : pageOf(feed, request));
+        assertThat(time.passUntil(() -> reads[0] > 0, 10_000)).isTrue();
+        time.passMs(diesAfterMs);
+        int ledger =
+                world.placement().orElseThrow().owner(ShardKinds.LEDGER, "a").id();
+        world.machines().stream()
+                .filter(machine -> machine.leads(ledger))
+                .toList()
+                .forEach(Machine::kill);
+        time.passMs(60_000);
+
+        assertThat(world.client().get("/v1/late-facts").path("late_facts").size() + causes().size())
+                .as("late facts and open breaks")
+                .isOne();
+    }
+
+    private void resolveAsMoneyOut() {
+        String id = world.client().get(BREAKS).findValuesAsString("id").getFirst();
+        assertThat(world.client()
+                        .await("POST", BREAKS + '/' + id + "/resolve", """
+                {"resolution": "write_off", "direction": "out", "note": "failed capture"}""")
+                        .status())
+                .isEqualTo(200);
+        time.passMs(20_000);
+    }
+
+    private void callBack() {
         world.gateway().callBack("""
                 {"operation": {"id": "%s", "type": "capture", "status": "declined", "reference": "%s",
                  "parent": "%s", "currency": "USD", "amount": %s}}""".formatted(capture[1], capture[3], capture[4], capture[6]));
         time.passMs(20_000);
+    }
 
-        assertThat(clearing()).isEqualTo(clearing);
+    private void assertIsTakenOnce() {
+        JsonNode status = world.client().get("/v1/reconciliation");
+        long left = 1500 - Long.parseLong(capture[6]);
+        assertThat(Stream.of(
+                        "/currencies/0/clearing",
+                        "/currencies/0/gateway",
+                        "/currencies/0/ledger",
+                        "/feeds/0/balances/0/amount"))
+                .allSatisfy(
+                        field -> assertThat(status.at(field).asLong()).as(field).isEqualTo(left));
+        assertThat(status.at("/currencies/0/suspense").asLong()).isZero();
+        assertThat(causes()).isEmpty();
     }
 
     private long clearing() {

@@ -1,0 +1,95 @@
+package pay.tessaly.backoffice.reconcile;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+
+/**
+ * Carries failures between the two shards that may hear of one: that of its checkout or seller, which books it, and that of its
+ * id, which gets its row if that lacks the reference.
+ */
+final class FailureCourier {
+    private static final int FACTS_PER_TURN = 200;
+    private static final long PAUSE_MS = 1000;
+
+    private final Reactor reactor;
+    private final Reconciliation state;
+    private final int gateways;
+    private final Consumer<ReconcileCommand> propose;
+
+    /** The commands that are on their way, and whether each has been taken. */
+    private final Map<ReconcileCommand, Boolean> sent = new HashMap<>();
+
+    private List<ReconcileCommand.FailedElsewhere> untold = List.of();
+    private int factsRead = -1;
+    private long dueMs = Long.MIN_VALUE;
+
+    FailureCourier(Reactor reactor, Reconciliation state, int gateways, Consumer<ReconcileCommand> propose) {
+        this.reactor = reactor;
+        this.state = state;
+        this.gateways = gateways;
+        this.propose = propose;
+    }
+
+    /** Tells the shards of their ids of the failures that are booked here. A new leader may repeat the last ones. */
+    void tick() {
+        if (!state.books().level().atLeast(FeatureLevel.V0_4) || reactor.loop().nowMs() < dueMs) {
+            return;
+        }
+        if (untold.isEmpty()) {
+            int from = factsRead < 0 ? state.factsTold() : factsRead;
+            List<LateFact> facts = state.lateFacts(from, FACTS_PER_TURN);
+            factsRead = from + facts.size();
+            untold = facts.stream()
+                    .map(LateFact::booked)
+                    .filter(fact -> fact.movement().type().isFailure())
+                    .map(this::noticeOf)
+                    .toList();
+        }
+        if (!untold.isEmpty()) {
+            untold = untold.stream()
+                    .filter(notice -> !deliver(
+                            notice, ShardKinds.CHECKOUT, notice.failure().id()))
+                    .toList();
+            if (untold.isEmpty()) {
+                propose.accept(new ReconcileCommand.Told(factsRead));
+            }
+        }
+    }
+
+    private ReconcileCommand.FailedElsewhere noticeOf(Booked failure) {
+        return new ReconcileCommand.FailedElsewhere(
+                MatchKeys.placed(failure.movement(), Gateway.placeOf(failure.owner(), gateways)));
+    }
+
+    /** Hands a failure to the shard that books it. Call it until it returns that this is done. */
+    boolean forward(ReconcileCommand.TakeBack failure) {
+        return deliver(
+                failure, ShardKinds.of(failure.parent()), failure.parent().owner());
+    }
+
+    private boolean deliver(ReconcileCommand command, String kind, String id) {
+        if (sent.putIfAbsent(command, false) == null) {
+            int shard = reactor.view().placement().owner(kind, id).id();
+            reactor.router().write(shard, ReconcileExtension.addressed(command), answer -> {
+                if (answer instanceof Answer.Ok) {
+                    sent.put(command, true);
+                } else {
+                    sent.remove(command);
+                    dueMs = reactor.loop().nowMs() + PAUSE_MS;
+                }
+            });
+        }
+        return sent.remove(command, true);
+    }
+}

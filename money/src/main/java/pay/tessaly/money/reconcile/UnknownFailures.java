@@ -1,0 +1,63 @@
+package pay.tessaly.money.reconcile;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.base.Archive;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * Pairs unknown rows with the failures that they turn out to be, since V0_4. A failure has no record that a row must match, so
+ * nothing else would show that both have counted. A row is the failure if it has its id, and moves the same money the same way.
+ * Whichever comes second takes the row's break back.
+ *
+ * <p>A row that names no owner is on the shard of its id, and has its gateway's name as its parent. That shard is
+ * {@link ReconcileCommand.FailedElsewhere told} of each failure.
+ */
+record UnknownFailures(Archive archive, Reconciliation state) {
+    /** Whether this row, as it is now understood, is a failure that is booked. */
+    boolean isBooked(Movement row, String owner) {
+        if (owner.isEmpty()) {
+            return archive.find(toldKey(row)) != null;
+        }
+        Movement booked =
+                LateFact.findMovement(archive, row.id(), owner, state.books().level());
+        return booked != null && booked.type().isFailure() && termsOf(booked).equals(termsOf(row));
+    }
+
+    /** Notes the break of a row whose failure isn't booked, and may yet be. */
+    void await(Movement row, String owner, int breakNumber) {
+        List<Integer> numbers = new ArrayList<>(breaksOf(row, owner));
+        numbers.add(breakNumber);
+        archive.append(
+                Stored.BREAK_INDEX, rowsKey(row, owner), out -> out.list(numbers, (each, to) -> to.number(each)));
+    }
+
+    void bookedHere(Movement failure, String owner, long nowMs) {
+        breaksOf(failure, owner).forEach(number -> state.withdraw(number, nowMs));
+    }
+
+    void bookedElsewhere(Movement failure, long nowMs) {
+        if (!isBooked(failure, "")) {
+            archive.append(Stored.BREAK_INDEX, toldKey(failure), out -> out.number(0));
+            bookedHere(failure, "", nowMs);
+        }
+    }
+
+    private List<Integer> breaksOf(Movement row, String owner) {
+        Archive.Item item = archive.find(rowsKey(row, owner));
+        return item == null ? List.of() : item.value().list(Decoder::count);
+    }
+
+    private static String rowsKey(Movement row, String owner) {
+        return "!unknown@" + (owner.isEmpty() ? row.parent() : owner) + ':' + termsOf(row);
+    }
+
+    private static String toldKey(Movement row) {
+        return "!failed@" + row.parent() + ':' + termsOf(row);
+    }
+
+    private static String termsOf(Movement row) {
+        return row.currency() + ':' + row.net() + ':' + row.id();
+    }
+}
