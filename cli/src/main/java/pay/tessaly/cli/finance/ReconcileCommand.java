@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -167,9 +168,17 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                 entries.step();
             });
         }
+        Set<String> dueBreaks = new HashSet<>();
+        if (start != null || !before.equals(Instant.MAX)) {
+            forEachBreak(remote, found -> {
+                if (ClearingPosting.isDue(found, from, before)) {
+                    dueBreaks.add(found.path("id").asString());
+                }
+            });
+        }
         JournalShares journal = new JournalShares(remote, start, null);
         journal.readOn(entry -> {
-            ClearingPosting.forEachIn(entry, from, before, spool::add);
+            ClearingPosting.forEachIn(entry, from, before, dueBreaks, spool::add);
             entries.step();
         });
         FileCheck check = new FileCheck();
@@ -191,10 +200,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                 fields(),
                 page -> page.json().path("late_facts").forEach(check::addLateFact));
         if (check.needsBreaks()) {
-            remote.pages(
-                    "/v1/reconciliation/breaks",
-                    fields("status", "all"),
-                    page -> page.json().path("breaks").forEach(check::addBreak));
+            forEachBreak(remote, check::addBreak);
         }
         return JsonMapper.shared()
                 .valueToTree(fields(
@@ -204,6 +210,13 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                         check.inFlight(),
                         "differences",
                         check.differences()));
+    }
+
+    private static void forEachBreak(Remote remote, Consumer<JsonNode> each) throws InterruptedException {
+        remote.pages(
+                "/v1/reconciliation/breaks",
+                fields("status", "all"),
+                page -> page.json().path("breaks").forEach(each));
     }
 
     private void print(JsonNode report) {

@@ -23,6 +23,10 @@ import tools.jackson.databind.JsonNode;
 public final class FileCheck {
     private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]+):[0-9]+");
 
+    /** How the detail of an unknown row starts if the row's own type is a failure's. */
+    private static final Pattern FAILURE_IN_DETAIL =
+            Pattern.compile("(?:a |type ')((?:capture|refund|payout)_failure)[ ']");
+
     /** About 500 bytes each, in a heap of 512 MB. */
     private static final int MAX_IN_MEMORY = 600_000;
 
@@ -60,6 +64,10 @@ public final class FileCheck {
         /** A fee's or bank transfer's postings outside the period, which may be another gateway's. */
         List<ClearingPosting> outside = List.of();
 
+        /** Its rows of unknown types that no break has explained yet, and the type of its other rows. */
+        List<SettlementFile.Row> unknown = List.of();
+
+        String knownType = "";
         long line;
         String owner = "";
         String reference = "";
@@ -93,6 +101,30 @@ public final class FileCheck {
                         .forEach(each -> add(inLedger, each.currency(), each.net()));
             }
             outside = List.of();
+        }
+
+        /** Gives one of its unknown rows the direction of its resolved break. Its other rows stand. */
+        void explainUnknown(JsonNode found, String direction) {
+            long amount = Math.abs(found.at("/gateway/amount").asLong(0));
+            SettlementFile.Row row = unknown.stream()
+                    .filter(each -> Math.abs(each.net()) == amount)
+                    .findFirst()
+                    .orElse(unknown.getFirst());
+            unknown = unknown.stream().filter(each -> !each.equals(row)).toList();
+            add(inFile, row.currency(), directed(row.net(), direction) - row.net());
+            if (rows == 1 && !isDue && !ledgerType.isEmpty()) {
+                // The operation whose id it has is of another period.
+                inLedger.clear();
+                found.path("surplus")
+                        .forEach(posted -> add(
+                                inLedger,
+                                posted.path("currency").asString(),
+                                posted.path("amount").asLong()));
+            }
+            if (unknown.isEmpty()) {
+                fileType = knownType.isEmpty() ? fileType : knownType;
+                ledgerType = knownType.isEmpty() ? fileType : ledgerType;
+            }
         }
 
         boolean differ() {
@@ -130,6 +162,12 @@ public final class FileCheck {
         sides.owner = owner;
         sides.reference = row.reference();
         sides.fileType = row.type();
+        if (SettlementFile.isKnown(row.type())) {
+            sides.knownType = row.type();
+        } else {
+            sides.unknown =
+                    Stream.concat(sides.unknown.stream(), Stream.of(row)).toList();
+        }
     }
 
     private static String ownerOf(SettlementFile.Row row) {
@@ -242,16 +280,29 @@ public final class FileCheck {
             return;
         }
         String direction = found.path("direction").asString("");
-        // The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came back
-        // has.
-        if (!direction.isEmpty()) {
-            sides.inFile.replaceAll((_, written) -> direction.equals("in") ? Math.abs(written) : -Math.abs(written));
-            sides.inFile.values().removeIf(_ -> direction.equals("none"));
+        if (!direction.isEmpty() && !sides.unknown.isEmpty()) {
+            sides.explainUnknown(found, direction);
+        } else if (!direction.isEmpty()) {
+            // The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came
+            // back has.
+            sides.inFile.replaceAll((_, written) -> directed(written, direction));
+            sides.inFile.values().removeIf(net -> net == 0);
             sides.ledgerType = sides.fileType;
         } else if (sides.isRetyped()
                 && (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type"))) {
             sides.ledgerType = type;
         }
+    }
+
+    private static long directed(long written, String direction) {
+        return direction.equals("none") ? 0 : direction.equals("in") ? Math.abs(written) : -Math.abs(written);
+    }
+
+    /** The type of a break's row if that is a failure's, even though the feed didn't understand the row. Otherwise it is empty. */
+    static String failureNamedBy(JsonNode found) {
+        String type = found.path("type").asString();
+        Matcher detail = FAILURE_IN_DETAIL.matcher(found.path("detail").asString(""));
+        return SettlementFile.isFailure(type) ? type : detail.lookingAt() ? detail.group(1) : "";
     }
 
     /**
@@ -260,7 +311,13 @@ public final class FileCheck {
      */
     private String failureIn(JsonNode found, @Nullable Sides sides) {
         String type = found.path("type").asString();
-        if (found.has("direction") && sides != null && SettlementFile.isKnown(sides.fileType)) {
+        if (found.has("direction") && !failureNamedBy(found).isEmpty()) {
+            return failureNamedBy(found);
+        }
+        if (found.has("direction")
+                && sides != null
+                && sides.unknown.isEmpty()
+                && SettlementFile.isKnown(sides.fileType)) {
             return failures.getOrDefault(sides.operation, List.of()).stream()
                     .map(SettlementFile.Row::type)
                     .findFirst()

@@ -41,6 +41,43 @@ class ReconcileCommandTest {
         }
     }
 
+    /** The row's break was resolved in April. */
+    @ParameterizedTest
+    @CsvSource({
+        "unknown_row, unknown, odd, 2027-03-10, 1",
+        "unknown_row, unknown, odd, 2027-02-10, 0",
+        "unknown_row, unknown, odd, 2027-04-01, 0",
+        "unknown_row, unknown, a capture_failure without its reference, 2027-03-10, 0",
+        "missing_in_ledger, refund, '', 2027-03-10, 1",
+        "missing_in_ledger, capture_failure, '', 2027-03-10, 0"
+    })
+    void aFileMustHaveTheRowsThatBecameBreaksInItsPeriod(
+            String cause, String type, String detail, String foundOn, int differences)
+            throws IOException, InterruptedException {
+        String entry = """
+                {"kind": "break_shortfall", "gateway_operation": "op", "posted_at": "2027-04-02T12:00:00Z", "currency": "USD",
+                 "break": "b1-1", "cause": "%s", "postings": [{"account": "gateway:clearing", "debit": 0, "credit": 100}]}""".formatted(cause);
+        String found = """
+                {"id": "b1-1", "cause": "%s", "type": "%s", "detail": "%s", "found_at": "%sT12:00:00Z", "gateway_operation": "op",
+                 "gateway": {"currency": "USD", "amount": 100}}""".formatted(cause, type, detail, foundOn);
+        try (StubNode node = new StubNode(exchange -> {
+                    String query = exchange.getRequestURI().getQuery();
+                    boolean hasEntry = List.of(query.split("&", -1)).contains("part=0")
+                            && !query.contains("to=")
+                            && !query.contains("after=end");
+                    StubNode.answer(exchange, 200, """
+                            {"entries": [%s], "breaks": [%s], "next": "end", "more": false}""".formatted(hasEntry ? entry : "", found));
+                });
+                Spool spool = new Spool(0)) {
+            ReconcileCommand command = CommandLine.populateCommand(
+                    new ReconcileCommand(), "--from", "2027-03-01", "--before", "2027-04-01");
+
+            assertThat(command.compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
+                            .path("differences"))
+                    .hasSize(differences);
+        }
+    }
+
     private static String page(String query, String olderOperation) {
         List<String> parameters = List.of(query.split("&", -1));
         String entry = query.contains("to=")

@@ -212,6 +212,53 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "true, out, 5, ''",
+        "true, none, 5, ''",
+        "false, out, 5, ''",
+        "false, none, 5, ''",
+        "true, out, 4, missing_in_ledger"
+    })
+    void itMayHaveTheIdOfAnOperation(boolean isSoldInPeriod, String direction, long sold, String cause) {
+        if (isSoldInPeriod) {
+            row("capture", sold);
+        }
+        row("capture_undone", 5);
+        entry("sale", 5, "c", isSoldInPeriod ? Instant.MIN : Instant.MAX);
+        boolean moved = direction.equals("out");
+        if (moved) {
+            entry("break_shortfall", -5);
+        }
+
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'unknown', 'direction': '%s', 'gateway': {'currency': 'USD', 'amount': 5},
+                 'surplus': [%s]}
+                """.formatted(direction, moved ? "{'currency': 'USD', 'amount': -5}" : "")));
+
+        assertThat(causes()).isEqualTo(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void aFileMayHaveOnlyOneOfAnOperationAndItsResolvedFailure(boolean hasCapture, boolean hasFailure) {
+        if (hasCapture) {
+            row("capture", 5);
+            entry("sale", 5);
+            entry("break_shortfall", -5);
+        }
+        if (hasFailure) {
+            row("capture_failure", -5);
+        }
+
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'unknown', 'detail': 'a capture_failure without its reference', 'direction': 'out',
+                 'gateway': {'currency': 'USD', 'amount': 5}, 'surplus': [{'currency': 'USD', 'amount': -5}]}
+                """));
+
+        assertThat(causes()).isEmpty();
+    }
+
     @Test
     void moreOperationsThanFitInMemoryAreComparedOnDisk() throws IOException {
         int operations = 700_000;
