@@ -38,6 +38,8 @@ final class CardNumbers {
                     // After any other digit than a lone 0, the point may as well end an item's number or an amount.
                     "(?<![0-9]\\.)0\\.[0-9]{10,}",
                     "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{5,12}",
+                    // A position with decimal commas, if no digits beside it can make a part of it a card's group.
+                    "(?<!\\p{Nd}[^\\p{L}\\p{Nd}]{1,20})[0-8]?[0-9],[0-9]{5,8}(; ?|,? )-?1?[0-9]{1,2},[0-9]{5,8}(?!\\P{L}*\\p{Nd})",
                     "(?<=/)(?<!\\b[0-9]{2}/[0-9]{2}/)[0-9]{12,14}",
                     // An IBAN, and a parcel's number at the US Postal Service.
                     "(?<iban>[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?)",
