@@ -10,7 +10,7 @@ A's win then took the write-off back a second time, and `reconcile` exited 0.
 **Fix.** The shard that did so posts the resolution again. `PartedBreaks` finds in its history each change to a resolved break whose order it didn't own at that time.
 B's own correction couldn't do it: a later split may have taken B to a shard that can't tell whether A had left by then.
 
-From reading, and not mended: if both orders leave their copies open, and each is right for its order, two shards have an open break of one id. Only one of them can be resolved, so `reconcile` exits 1 until the other's dispute is won.
+If both orders leave their copies open, [the two have one id](parted-breaks-share-an-id.md).
 
 **Cost.** A split shard reads the history of 0.2 once more, and the rest too if that has a leg's break. One new command, from the level of 0.4.
 

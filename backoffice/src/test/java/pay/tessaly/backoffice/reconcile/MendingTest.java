@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -41,7 +42,7 @@ class MendingTest {
 
     private final Archive archive = new ListArchive();
     private final Orchestrator shard = new Orchestrator(archive, 1);
-    private final Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+    private Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
 
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "WRITE_OFF", "SELLER"})
@@ -76,22 +77,7 @@ class MendingTest {
     @ParameterizedTest
     @CsvSource({"true, -400", "false, 0"})
     void aWriteOffThatAnotherOrderTookBackAfterASplitIsPostedAgain(boolean winsAfterSplit, long writtenOff) {
-        List<String> ids = IntStream.range(0, 20).mapToObj(each -> "c" + each).toList();
-        String goes = ids.stream()
-                .filter(HashSlice.WHOLE.given()::contains)
-                .findFirst()
-                .orElseThrow();
-        String stays = ids.stream()
-                .filter(HashSlice.WHOLE.kept()::contains)
-                .findFirst()
-                .orElseThrow();
-        OperationRef first = sell(goes);
-        OperationRef second = sell(stays);
-        apply(new CheckoutCommand.AskRefund(goes, "r", "a", 900));
-        succeed(new OperationRef(OperationRef.Kind.REFUND, goes, "r", 1));
-        tell("cb1", Movement.Type.CHARGEBACK, first);
-        tell("cb2", Movement.Type.CHARGEBACK, second);
-        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.WRITE_OFF, "n"), 1);
+        OperationRef second = chargeBackTwoOrders(idIn(HashSlice.WHOLE.given()), idIn(HashSlice.WHOLE.kept()));
         upgrade(FeatureLevel.V0_3);
         if (!winsAfterSplit) {
             // The child then gets the break as it is afterwards, and mends it by itself.
@@ -107,12 +93,62 @@ class MendingTest {
             state.apply(ReconcileCommand.read(new Decoder(command.toBytes())), 1);
         });
 
+        assertThat(posted(Account.WRITE_OFFS)).isEqualTo(writtenOff);
+    }
+
+    /** This shard is the child. The id leads to shard 1, whose copy of the break the other order may have taken. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOpenBreakThatASplitHasPartedGetsAnIdOfItsOwn(boolean reopensBeforeUpgrade) {
+        String here = idIn(HashSlice.WHOLE.kept());
+        chargeBackTwoOrders(here, idIn(HashSlice.WHOLE.given()));
+        upgrade(FeatureLevel.V0_3);
+        shard.ownership().halve(1);
+        HandoverPart.appendAll(archive, 1, new byte[1]);
+        byte[] image = state.toBytes();
+        state = new Reconciliation(2, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+        state.upgrade(FeatureLevel.V0_3);
+        state.load(new Decoder(image));
+        var capture = new OperationRef(OperationRef.Kind.CAPTURE, here, "a", 1);
+        if (reopensBeforeUpgrade) {
+            tell("cb3", Movement.Type.CHARGEBACK, capture);
+        }
+
+        upgrade(FeatureLevel.V0_4);
+        mend(command -> state.apply(command, 1));
+        assertThat(state.breaks().openCount()).isEqualTo(reopensBeforeUpgrade ? 1 : 0);
+        tell("cb3", Movement.Type.CHARGEBACK, capture);
+
+        assertThat(state.breaks().list(0, true, 10)).extracting(Break::id).containsExactly("b2-2");
+        state.apply(new ReconcileCommand.Resolve(2, Break.Resolution.WRITE_OFF, "n"), 1);
+        assertThat(posted(Account.WRITE_OFFS)).isEqualTo(-900);
+        assertThat(posted(Account.SUSPENSE)).isZero();
+    }
+
+    private static String idIn(HashSlice slice) {
+        return IntStream.range(0, 20)
+                .mapToObj(each -> "c" + each)
+                .filter(slice::contains)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the capture of the second, which the upgrade gives the first one's break. */
+    private OperationRef chargeBackTwoOrders(String withBreak, String other) {
+        OperationRef first = sell(withBreak);
+        OperationRef second = sell(other);
+        apply(new CheckoutCommand.AskRefund(withBreak, "r", "a", 900));
+        succeed(new OperationRef(OperationRef.Kind.REFUND, withBreak, "r", 1));
+        tell("cb1", Movement.Type.CHARGEBACK, first);
+        tell("cb2", Movement.Type.CHARGEBACK, second);
+        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.WRITE_OFF, "n"), 1);
+        return second;
+    }
+
+    private long posted(Account account) {
         List<Entry> posted = new ArrayList<>();
         shard.outbox().holds(entry -> !posted.add(entry));
-        assertThat(posted.stream()
-                        .mapToLong(entry -> entry.changeOf(Account.WRITE_OFFS))
-                        .sum())
-                .isEqualTo(writtenOff);
+        return posted.stream().mapToLong(entry -> entry.changeOf(account)).sum();
     }
 
     private OperationRef sell(String id) {

@@ -50,6 +50,16 @@ public final class Clawbacks {
     /** @param amount what the shopper got back beyond their due. If it is negative, they are owed money */
     public record Excess(Fact cause, String currency, long amount) {}
 
+    /**
+     * A break's id leads to the shard that opened it. If the break is from release 0.2, that shard's copy may be another leg's by now.
+     * So a child gives it a new id, if it is open or is about to change.
+     */
+    public enum Renewed {
+        NONE,
+        OPEN,
+        ALL
+    }
+
     /** Where an excess is kept until someone decides whose it is. */
     public interface Suspense {
         /** Replaces the amount of a break, or with number 0 opens one. Returns its number. */
@@ -58,8 +68,10 @@ public final class Clawbacks {
         /**
          * Finds the breaks that hold an excess which is posted already. If those of these numbers that are the leg's don't add
          * up to it, or partly cancel out, a new one takes their place.
+         *
+         * @param renewed the shard's inherited breaks that it replaces in any case
          */
-        List<Integer> reclaim(List<Integer> breakNumbers, Excess excess, long nowMs);
+        List<Integer> reclaim(List<Integer> breakNumbers, Excess excess, Renewed renewed, long nowMs);
 
         /** Posts what the leg's change of a shared break should have. */
         void makeGood(Correction.Slip slip, String checkout, String seller, long nowMs);
@@ -223,7 +235,7 @@ public final class Clawbacks {
                     .forEach(slip ->
                             suspense().makeGood(slip, correction.checkout(), correction.seller(), context.nowMs()));
             Review review = new Review(checkout, checkout.order().legOf(correction.seller()), balance, context);
-            review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber)));
+            review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber)), Renewed.OPEN);
             review.run(false);
         }
         return Verdict.OK;
@@ -373,10 +385,10 @@ public final class Clawbacks {
                     .toList();
         }
 
-        void reclaim(Stream<Integer> breakNumbers) {
+        void reclaim(Stream<Integer> breakNumbers, Renewed renewed) {
             List<Integer> numbers =
                     breakNumbers.filter(number -> number != 0).distinct().toList();
-            List<Integer> own = suspense().reclaim(numbers, excessOf(balance.excess), context.nowMs());
+            List<Integer> own = suspense().reclaim(numbers, excessOf(balance.excess), renewed, context.nowMs());
             balance.breakNumber = own.isEmpty() ? 0 : own.getFirst();
             balance.furtherBreaks = own.stream().skip(1).toList();
         }
@@ -385,7 +397,9 @@ public final class Clawbacks {
             if (excess != balance.excess) {
                 if (balance.breakNumber != 0 && context.level().atLeast(FeatureLevel.V0_4)) {
                     // Until its correction, a leg may share its break with another.
-                    reclaim(Stream.concat(Stream.of(balance.breakNumber), balance.furtherBreaks.stream()));
+                    reclaim(
+                            Stream.concat(Stream.of(balance.breakNumber), balance.furtherBreaks.stream()),
+                            balance.corrected ? Renewed.ALL : Renewed.NONE);
                 }
                 balance.furtherBreaks.forEach(number -> suspense().restate(number, excessOf(0), context.nowMs()));
                 balance.furtherBreaks = List.of();

@@ -136,7 +136,8 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     /** Only a resolution is taken back. What is in suspense stays there, under another break. */
     @Override
-    public List<Integer> reclaim(List<Integer> numbers, Clawbacks.Excess excess, long nowMs) {
+    public List<Integer> reclaim(
+            List<Integer> numbers, Clawbacks.Excess excess, Clawbacks.Renewed renewed, long nowMs) {
         List<Break> own = numbers.stream()
                 .map(number -> requireNonNull(find(number)))
                 .filter(each -> each.resolution() != Break.Resolution.MATCHED
@@ -146,7 +147,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         long[] amounts = own.stream()
                 .mapToLong(each -> -each.difference().either().net())
                 .toArray();
-        if (LongStream.of(amounts).sum() == excess.amount()
+        boolean mayBeHidden = own.stream()
+                .anyMatch(each -> each.shard() != shard
+                        && (renewed == Clawbacks.Renewed.ALL || (renewed == Clawbacks.Renewed.OPEN && each.isOpen())));
+        if (!mayBeHidden
+                && LongStream.of(amounts).sum() == excess.amount()
                 && LongStream.of(amounts).allMatch(amount -> Long.signum(amount) == Long.signum(excess.amount()))) {
             return own.stream().map(Break::number).toList();
         }
