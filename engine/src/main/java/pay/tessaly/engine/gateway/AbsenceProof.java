@@ -110,13 +110,13 @@ public final class AbsenceProof {
     /** A row may be of no operation, which no search would ever show. A read by id has no lag, so it tells. */
     private void checkRow(SearchCanary.Sample canary, SearchCanary.Known known, Consumer<GatewayResult> then) {
         gateway().readAny(known.ref(), known.operation(), answer -> {
-            missed = answer.isOperation();
-            boolean isNone =
-                    answer == GatewayResult.Nothing.REJECTED || answer == GatewayResult.Nothing.REFERENCE_TAKEN;
-            if (missed || isNone) {
-                canary.judge(known, missed);
-            }
-            then.accept(missed || isNone ? GatewayResult.Nothing.NOT_FOUND : answer);
+            boolean tells = answer.isOperation()
+                    || answer == GatewayResult.Nothing.REJECTED
+                    || answer == GatewayResult.Nothing.REFERENCE_TAKEN;
+            missed = tells
+                    && canary.judge(
+                            known, answer.isOperation(), dispatcher.loop().nowMs());
+            then.accept(tells ? GatewayResult.Nothing.NOT_FOUND : answer);
         });
     }
 

@@ -18,6 +18,9 @@ final class SearchCanary {
     /** The feed is asked only by a leader that has seen nothing made for this long. */
     private static final long IDLE_MS = 4000;
 
+    /** A row is of no operation only once its id is disowned twice, this far apart. */
+    private static final long DISOWNED_FOR_MS = 2000;
+
     /** @param operation its id, if that is from a row */
     record Known(OperationRef ref, String operation) {}
 
@@ -26,6 +29,7 @@ final class SearchCanary {
         private final List<Known> candidates;
 
         private int current;
+        private long firstDisownedMs = Long.MAX_VALUE;
         final long madeAfterMs;
         private final long madeByMs;
         boolean exists;
@@ -44,18 +48,27 @@ final class SearchCanary {
             return candidates.get(current);
         }
 
-        /** Takes what a read by id has shown. Another proof's read may have come first. */
-        void judge(Known read, boolean found) {
-            if (exists || !read.equals(known())) {
-                return;
+        /**
+         * Takes what a read by id has shown. Another proof's read may have come first.
+         *
+         * @return whether the search must still show that row
+         */
+        boolean judge(Known read, boolean found, long nowMs) {
+            if (!read.equals(known())) {
+                return false;
             }
-            if (found) {
-                exists = true;
-            } else if (current + 1 < candidates.size()) {
+            exists |= found;
+            firstDisownedMs = Math.min(firstDisownedMs, nowMs);
+            if (exists || nowMs - firstDisownedMs < DISOWNED_FOR_MS) {
+                return true;
+            }
+            if (current + 1 < candidates.size()) {
                 current++;
+                firstDisownedMs = Long.MAX_VALUE;
             } else {
                 shown = true;
             }
+            return false;
         }
     }
 

@@ -235,8 +235,9 @@ class AbsenceTest extends DoubtWorld {
         expectEachOnce();
     }
 
-    @Test
-    void aNewLeaderTestsTheSearchWithTheFeedsLastRow() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNewLeaderTestsTheSearchWithTheFeedsLastRow(int stray404s) {
         time.passMs(100_000);
         breach(FAR_BEHIND);
         answer(request -> request.target().equals("/v1/payouts"), STORED_ERROR);
@@ -246,6 +247,8 @@ class AbsenceTest extends DoubtWorld {
         refund(REFUND);
         time.passMs(3000);
         crashLeaders();
+        int[] reads = {0};
+        answer(request -> request.target().startsWith("/v1/operations/") && reads[0]++ < stray404s, json(404, "{}"));
         time.passMs(80_000);
         assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(1);
 
