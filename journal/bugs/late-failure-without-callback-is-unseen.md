@@ -12,7 +12,15 @@ The simulator writes it, a settlement file may have it, and `check-gateway` look
 **What stays.** With an adapter that writes no such row, a lost callback still goes unseen. The only other sign is a read of that very operation, or of a capture's authorization, and the protocol sets no time after which one can't fail.
 So a rule that stops reading an operation misses a failure that comes after its last read. One that never stops needs ever more reads to find a failure in a given time: one pass over a minute of the sale is 1.5 million reads, at best.
 
-Reading each operation once more, or sweeping old ones at a slow pace, would find some failures. Neither was built. The first adds about as many calls as the payments make, at a gateway whose limit they share, and after neither could `reconcile` vouch for the books.
+A bounded re-read would find some failures, so this is no proof that nothing can help. None was built, because none closes the bug:
+
+| Rule | It finds | It misses, or costs |
+| --- | --- | --- |
+| Read each operation once more, after a fixed time | The failures within that time | All later ones. It makes 100,000 reads a second in the sale, at a gateway whose limit the payments share |
+| The same, only while the gateway is idle | The same, but late | All later ones. An hour of the sale leaves 360 million reads, which take six weeks at 100 a second, and the sellers are paid meanwhile |
+| Sweep the whole history at a slow pace, for ever | Each failure in the end, while the pace exceeds that of new operations | A pass grows with the history, so there is no time by which a failure is booked |
+
+After none of them could `reconcile` vouch for the books. Each needs a saved position in every shard's history, which must survive splits and restores, and would also run for adapters that write the rows, since no profile says whether one does.
 
 **Cost.** The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
 
