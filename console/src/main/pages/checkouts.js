@@ -31,6 +31,7 @@ export const CAUSES = {
   gateway_rate_limit: "Queued at the gateway's rate limit",
   gateway_pending: "Pending at the gateway",
   gateway_call: "Waiting for the gateway's answer",
+  restore: "Held back after a restore",
   ledger: "Waiting for the ledger",
   shopper: "Waiting for the shopper",
   capture_request: "Waiting to be captured",

@@ -23,6 +23,8 @@ enum Cause {
     GATEWAY_RATE_LIMIT("The gateway is at its rate limit, and the call is waiting for its turn."),
     GATEWAY_PENDING("The gateway has the operation but hasn't decided it. It will call back, and is polled meanwhile."),
     GATEWAY_CALL("A call to the gateway is under way, and its answer isn't overdue yet."),
+    RESTORE("The cluster was restored, and sends nothing for this payment until it has searched the gateway "
+            + "for what the lost cluster did. If there is no trace, it waits for `tpay recover --resume`."),
     LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
     CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout."),
     SHOPPER("The shopper has yet to finish 3-D Secure. If they don't in time, the authorization is voided.");
@@ -57,7 +59,7 @@ enum Cause {
             case UNPROVABLE -> NEEDS_OPERATOR;
             case SEARCH_BEHIND -> GATEWAY_SEARCH_BEHIND;
             case MISMATCH -> GATEWAY_MISMATCH;
-            case NONE, NO_OUTCOME -> ofLastResult(call);
+            case NONE, NO_OUTCOME -> call.isHeld() ? RESTORE : ofLastResult(call);
         };
     }
 

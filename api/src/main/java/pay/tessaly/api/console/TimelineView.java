@@ -10,6 +10,7 @@ import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Inspection;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
@@ -32,9 +33,18 @@ record TimelineView(Exchange exchange, Inspection inspection) {
                             inspection.calls(),
                             checkout.awaitsShopper()
                                     ? Cause.SHOPPER
-                                    : checkout.isIdle() ? Cause.CAPTURE_REQUEST : Cause.LEDGER)
+                                    : checkout.isIdle()
+                                            ? Cause.CAPTURE_REQUEST
+                                            : isHeldBack(checkout) ? Cause.RESTORE : Cause.LEDGER)
                     .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
         }
+    }
+
+    /** For a checkout whose leader has none of its calls under way. */
+    private boolean isHeldBack(Checkout checkout) {
+        boolean[] hasOpenCall = {false};
+        checkout.forEachOpenCall(_ -> hasOpenCall[0] = true);
+        return hasOpenCall[0] && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE;
     }
 
     /** Answers with all of it. */

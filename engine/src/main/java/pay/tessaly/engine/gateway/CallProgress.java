@@ -55,6 +55,16 @@ public record CallProgress(
         static final List<Doubt> ALL = List.of(values());
     }
 
+    /** That of a call which a restored cluster keeps from the gateway, and only searches for. */
+    public static CallProgress held(OperationRef ref) {
+        return new CallProgress(ref, Activity.SEARCHING, 0, null, Doubt.NONE, 0);
+    }
+
+    /** Any other call that is searched for has made a request. */
+    public boolean isHeld() {
+        return equals(held(ref));
+    }
+
     public boolean outcomeUnknown() {
         return doubt != Doubt.NONE;
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.query;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
                 refund.currency(),
                 refund.split().amount(),
                 refund.createdAtMs(),
-                dispatcher.progress(refund));
+                progressOf(refund, dispatcher));
     }
 
     public static OpenTransfer of(Payout payout, CallDispatcher dispatcher) {
@@ -43,7 +44,16 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
                 payout.currency(),
                 payout.amount(),
                 payout.createdAtMs(),
-                dispatcher.progress(payout));
+                progressOf(payout, dispatcher));
+    }
+
+    /** Only a restored cluster has an open refund or payout that its dispatcher lacks. */
+    private static List<CallProgress> progressOf(Saga transfer, CallDispatcher dispatcher) {
+        List<CallProgress> calls = new ArrayList<>(dispatcher.progress(transfer));
+        if (calls.isEmpty()) {
+            transfer.forEachOpenCall(call -> calls.add(CallProgress.held(call.ref())));
+        }
+        return calls;
     }
 
     private static OperationRef ref(OperationRef.Kind kind, Saga saga) {
