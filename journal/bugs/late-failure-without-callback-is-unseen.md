@@ -16,8 +16,8 @@ A bounded re-read would find some failures, so this is no proof that nothing can
 
 | Rule | It finds | It misses, or costs |
 | --- | --- | --- |
-| Read each operation once more, after a fixed time | The failures within that time | All later ones. It makes 100,000 reads a second in the sale, at a gateway whose limit the payments share |
-| The same, only while the gateway is idle | The same, but late | All later ones. An hour of the sale leaves 360 million reads, which take six weeks at 100 a second, and the sellers are paid meanwhile |
+| Read each operation once more, after a fixed time | The failures within that time | All later ones. It makes at least 25,000 reads a second in the sale, at a gateway whose limit the payments share |
+| The same, only while the gateway is idle | The same, but late | All later ones. An hour of the sale leaves 90 million reads, which take ten days at 100 a second, and the sellers are paid meanwhile |
 | Sweep the whole history at a slow pace, for ever | Each failure in the end, while the pace exceeds that of new operations | A pass grows with the history, so there is no time by which a failure is booked |
 
 After none of them could `reconcile` vouch for the books. Each needs a saved position in every shard's history, which must survive splits and restores, and would also run for adapters that write the rows, since no profile says whether one does.
