@@ -2,11 +2,13 @@
 
 **Found by** a model-run test of the fixes to webhooks.
 
-**How it shows.** A handler answers 500 after 2 s, for 200 events in a row. None of the 50 good events behind them arrives in 90 s. Nothing is lost.
+**How it showed.** A handler answered 500 after 2 s, for 200 events in a row. None of the 50 good events behind them arrived in 90 s. Nothing was lost.
 
-**Cause.** After eight failures a shard sends one request at a time, so each failing event delays the rest by its answer's time.
+**Cause.** After eight failures a shard sent one request at a time, so each failing event delayed the rest by its answer's time.
 
-**It is open.** For a while, first tries went on at ten a second beside that one request. That could take a shard to 128 in flight, and was undone while looking for the cause of [brief-500s-swamp-steady-receiver](brief-500s-swamp-steady-receiver.md).
-Letting them go on only up to the usual 32 hasn't been tried.
+**Fix.** A failure that is answered in time shows that the receiver keeps up. So first tries keep the usual window of 32, and go one at a time only after a 429 or no answer.
+An earlier version let them go on at ten a second beside that one request. That could take a shard to 128 in flight, and was undone while looking for the cause of [brief-500s-swamp-steady-receiver](brief-500s-swamp-steady-receiver.md).
 
-**Test.** `WebhookDeliveryTest.eventsThatFailSlowlyHoldUpNoNewOne` is expected to fail.
+**Cost.** A receiver that fails everything gets new events as fast as a healthy one. Events that fail slowly still take the window for as long as slow successes would.
+
+**Test.** `WebhookDeliveryTest.eventsThatFailSlowlyHoldUpNoNewOne`.

@@ -47,6 +47,10 @@ final class DeliveryWindow {
     private long newestAnswered;
     private int failuresInARow;
     private boolean lastHung;
+
+    /** The last failure was a 429 or no answer. Any other shows that the receiver keeps up, as a success does. */
+    private boolean lastSwamped;
+
     private int pauses;
     private long pausedUntilMs = Long.MIN_VALUE;
     private long retriesPausedUntilMs = Long.MIN_VALUE;
@@ -60,7 +64,7 @@ final class DeliveryWindow {
         return hasRoom(false) || hasRoom(true);
     }
 
-    /** While the receiver seems down, it gets one request at a time. After a timeout, first tries go on slowly beside requests that hang. */
+    /** While the receiver seems down, it gets one retry at a time, and one first try if it seems swamped. After a timeout, first tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
         NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
@@ -70,10 +74,15 @@ final class DeliveryWindow {
             return false;
         }
         int retriesOut = retries.tailMap(newestAnswered).size();
-        boolean keepsUp = failuresInARow >= FAILURES_WHEN_DOWN
-                ? inFlight.isEmpty()
-                : retriesOut + firstTries.tailMap(newestAnswered).size() < ahead
-                        && (!isRetry || retriesOut < Math.min(ahead / 2.0, retriesAhead));
+        boolean keepsUp;
+        if (failuresInARow < FAILURES_WHEN_DOWN) {
+            keepsUp = retriesOut + firstTries.tailMap(newestAnswered).size() < ahead
+                    && (!isRetry || retriesOut < Math.min(ahead / 2.0, retriesAhead));
+        } else if (isRetry || lastSwamped) {
+            keepsUp = inFlight.isEmpty();
+        } else {
+            keepsUp = retriesOut + firstTries.size() < ahead;
+        }
         return keepsUp || (!isRetry && lastHung && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
@@ -114,6 +123,7 @@ final class DeliveryWindow {
 
     private void slowDown(Response response, boolean wasRetry) {
         int status = response.status();
+        lastSwamped = status == 0 || status == 429;
         retriesAhead = status == 0 ? 1 : retriesAhead;
         boolean takesNothing = response.equals(Response.NOT_SENT) || status == 429;
         boolean isUnavailable = takesNothing || status == 0 || (status >= 502 && status <= 504);

@@ -198,7 +198,6 @@ class WebhookDeliveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-500s-hold-up-the-rest", withExceptions = AssertionError.class)
     void eventsThatFailSlowlyHoldUpNoNewOne() {
         world.receiveWebhooks((request, respond) -> {
             JsonNode event = JsonMapper.shared().readTree(request.body());
@@ -213,6 +212,21 @@ class WebhookDeliveryTest {
         sell("good");
         time.passMs(30_000);
         assertThat(taken).isNotEmpty();
+    }
+
+    @Test
+    void aFewEventsThatHangAmongRetriesThatFailHoldUpNoNewOne() {
+        sellRefused(30);
+        time.passMs(30_000);
+        status = HANG;
+        for (int sale = 0; sale < 30; sale++) {
+            sell("hangs" + sale);
+        }
+        time.passMs(1000);
+        status = 204;
+        sell("good");
+        time.passMs(2000);
+        assertThat(taken).map(event -> event.at("/data/id").asString()).containsExactly("good");
     }
 
     @Test
