@@ -9,6 +9,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.client.Refund;
+import pay.tessaly.client.Tessaly;
+import pay.tessaly.client.Wait;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -73,6 +77,11 @@ class ReconcileIT {
                 .isEqualTo("exceeds_captured");
 
         String id = market.get(BREAKS).at("/breaks/0/id").asString();
+        long version = market.get(BREAKS).at("/breaks/0/version").asLong();
+        assertThat(market.tpay(0, "breaks", "list")).containsPattern("(?m)open +" + version + '$');
+        assertThat(market.tpay(
+                        1, "breaks", "resolve", id, "--if-version=" + (version + 1), "--as=write_off", "--note=n"))
+                .contains("changed");
         market.tpay(0, "breaks", "resolve", id, "--as=seller", "--note=refunded and disputed");
         market.call("POST", BREAKS + '/' + id + "/resolve", "{'resolution':'seller','note':'again'}");
         assertThat(market.send("POST", BREAKS + '/' + id + "/resolve", "{'resolution':'write_off','note':'n'}")
@@ -217,8 +226,38 @@ class ReconcileIT {
         assertThat(status.path("totals_match").asBoolean()).isTrue();
     }
 
-    @ParameterizedTest
+    @Test
     @Order(6)
+    void theCommandsAndTheClientShowWhatCameBack() throws Exception {
+        market.sell("undone", "NOK", "repaid", "unpaid");
+        market.call("PUT", "/v1/checkouts/undone/refunds/r?wait=10", "{'seller':'repaid','amount':300}");
+        market.call("PUT", "/v1/sellers/repaid/payouts/p?wait=10", "{'currency':'NOK','amount':500}");
+        market.simulate("POST", "/sim/failures", "{'operation':'" + operation("refund_paid", "repaid") + "'}");
+        market.simulate("POST", "/sim/failures", "{'operation':'" + operation("sale", "unpaid") + "'}");
+        market.simulate(
+                "POST",
+                "/sim/payout-returns",
+                "{'operation':'" + operation("payout_paid", "repaid") + "','amount':25}");
+        market.await("/v1/late-facts", page -> Collections.frequency(page.findValuesAsString("currency"), "NOK") == 3);
+
+        assertThat(market.tpay(0, "checkout", "refunds", "undone"))
+                .contains("FAILED_LATE")
+                .containsPattern("succeeded +true +repaid");
+        assertThat(market.tpay(0, "checkout", "timeline", "undone"))
+                .containsPattern("unpaid +1000 +succeeded +true")
+                .containsPattern("repaid +1000 +succeeded +op_");
+        assertThat(market.tpay(0, "payout", "list", "repaid")).containsPattern("NOK +500 +25");
+        try (Tessaly client = new Tessaly(market.cluster.nodeUrls(), market.secrets.adminKey())) {
+            assertThat(client.listRefunds("undone"))
+                    .extracting(Refund::failedLate)
+                    .containsExactly(true);
+            assertThat(client.getPayout("repaid", "p", Wait.NONE).returnedAmount())
+                    .isEqualTo(25);
+        }
+    }
+
+    @ParameterizedTest
+    @Order(7)
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             422 | GET | /v1/reconciliation/breaks?status=new | ""
             422 | GET | /v1/reconciliation/breaks?after=b999-1 | ""

@@ -1,7 +1,10 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
+/** @param returnedAmount what has come back, which may be a part of the amount */
 public record Payout(
         String id,
         Status status,
@@ -10,7 +13,8 @@ public record Payout(
         String seller,
         String currency,
         long amount,
-        @Nullable String declineCode) {
+        @Nullable String declineCode,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long returnedAmount) {
     public enum Status {
         PENDING,
         PAID,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason why it failed
  * @param refundReason why it was asked for
  * @param key the name of the key that made it
+ * @param failedLate only in a checkout's list: it succeeded, and the gateway declined it later
  */
 public record Refund(
         String id,
@@ -25,7 +26,8 @@ public record Refund(
         @Nullable String declineCode,
         @Nullable String refundReason,
         @Nullable String key,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean failedLate) {
     public enum Status {
         PENDING,
         SUCCEEDED,

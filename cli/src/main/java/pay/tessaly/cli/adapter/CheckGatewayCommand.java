@@ -155,6 +155,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("credentials", protocol::credentials);
         checks.put("rejections", protocol::rejections);
         checks.put("idempotency", protocol::idempotency);
+        checks.put("lengths", protocol::lengths);
         checks.put("limits", protocol::limits);
         checks.put("voids", protocol::voids);
         checks.put("declines", protocol::declines);

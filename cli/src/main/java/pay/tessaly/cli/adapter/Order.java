@@ -7,6 +7,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A request for one operation, under a reference and a key that nothing else has. */
 record Order(String type, String key, ObjectNode body, String currency, String parent) {
+    static final int LONGEST_KEY = 128;
+    static final int LONGEST_REFERENCE = 200;
+
     static Order authorization(String token, long amount, String currency) {
         return of("authorization", currency, "")
                 .with("amount", amount)
@@ -53,6 +56,13 @@ record Order(String type, String key, ObjectNode body, String currency, String p
 
     private Order labelled(String name, String value) {
         return with("metadata", Json.MAPPER.createObjectNode().put(name, value));
+    }
+
+    /** With the longest key and reference that the protocol allows. Those of one stem differ only in {@code last}. */
+    Order atFullLength(UUID stem, char last) {
+        String filled = ("check:" + stem + ':').repeat(LONGEST_REFERENCE);
+        return new Order(type, filled.substring(0, LONGEST_KEY - 1) + last, body, currency, parent)
+                .with("reference", filled.substring(0, LONGEST_REFERENCE - 1) + last);
     }
 
     Order underNewKey() {

@@ -107,6 +107,25 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         });
     }
 
+    /** Two orders whose keys and references differ only at their ends would collide at a provider that cuts those short. */
+    Finding lengths() {
+        List<Order> orders = new ArrayList<>();
+        for (int call = 0; call < Sandbox.CALLS; call++) {
+            UUID stem = UUID.randomUUID();
+            orders.add(sandbox.order(call, adapter).atFullLength(stem, '1'));
+            orders.add(sandbox.order(call, adapter).atFullLength(stem, '2'));
+        }
+        orders.forEach(adapter::make);
+        if (adapter.profile().promisesBounds()) {
+            Adapter.sleepUntil(Adapter.nowMs() + adapter.profile().searchLagMs());
+            Breach.unless(
+                    orders.stream().noneMatch(order -> adapter.search(order).isEmpty()),
+                    () -> "the search missed a long reference");
+        }
+        return Finding.passed("keys of %d characters and references of %d are kept whole"
+                .formatted(Order.LONGEST_KEY, Order.LONGEST_REFERENCE));
+    }
+
     Finding challenge() {
         if (sandbox.challengedToken == null) {
             return Finding.untested("give --challenged-token");

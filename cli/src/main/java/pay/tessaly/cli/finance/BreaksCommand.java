@@ -11,7 +11,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "breaks", description = "List and resolve reconciliation's breaks.")
 public final class BreaksCommand extends RemoteCommand {
-    static final String[] COLUMNS = {"id", "cause", "type", "gateway_operation", "gateway", "ledger", "seller", "status"
+    static final String[] COLUMNS = {
+        "id", "cause", "type", "gateway_operation", "gateway", "ledger", "seller", "status", "version"
     };
 
     @Command(description = "List the open breaks.")
@@ -39,6 +40,13 @@ public final class BreaksCommand extends RemoteCommand {
                             description = "The reason, which is kept with the break.")
                     String note,
             @Option(
+                            names = "--if-version",
+                            paramLabel = "N",
+                            description =
+                                    "The version that you looked at. It is refused if the break has changed since.")
+                    @Nullable
+                    Long version,
+            @Option(
                             names = "--direction",
                             paramLabel = "WAY",
                             description =
@@ -63,6 +71,8 @@ public final class BreaksCommand extends RemoteCommand {
                                 resolution,
                                 "note",
                                 note,
+                                "version",
+                                version,
                                 "direction",
                                 direction,
                                 "currency",

@@ -252,6 +252,7 @@ public final class CheckoutCommands extends PaymentCommand {
                 "created_at",
                 "id",
                 "status",
+                "failed_late",
                 "seller",
                 "amount",
                 "key",

@@ -43,6 +43,7 @@ public final class PayoutCommands extends PaymentCommand {
                 "status",
                 "currency",
                 "amount",
+                "returned_amount",
                 "reason");
     }
 }

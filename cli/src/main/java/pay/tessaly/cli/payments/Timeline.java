@@ -28,6 +28,7 @@ record Timeline(Output output) {
                 "seller",
                 "amount",
                 "status",
+                "failed_late",
                 "gateway_operation",
                 "progress/requests",
                 "progress/last_result",

@@ -121,6 +121,34 @@ class CarelessAdapterTest {
     }
 
     @Test
+    void theLongestKeysAndReferencesMustBeKeptWhole() {
+        Adapter shortKeys = adapter(
+                request -> request.method().equals("POST")
+                        ? new Request(
+                                "POST",
+                                request.target(),
+                                Headers.of(
+                                        "authorization",
+                                        "Bearer key",
+                                        "idempotency-key",
+                                        String.valueOf(request.headers().get("idempotency-key"))
+                                                .replaceAll("(.{127}).+", "$1")),
+                                request.body())
+                        : request,
+                answer -> answer);
+        Adapter shortReferences =
+                adapter(request -> request, answer -> answer.replaceAll("(check:[^\"]{193})[^\"]+", "$1"));
+
+        assertThatThrownBy(new ProtocolChecks(shortKeys, sandbox)::lengths).hasMessageContaining("got status 422");
+        assertThatThrownBy(new ProtocolChecks(shortReferences, sandbox)::lengths)
+                .hasMessageContaining("was shown as");
+        assertThat(new ProtocolChecks(adapter(request -> request, answer -> answer), sandbox)
+                        .lengths()
+                        .verdict())
+                .isEqualTo(Finding.Verdict.PASSED);
+    }
+
+    @Test
     void anEmptyListMustNotBeLeftOut() {
         Adapter adapter =
                 adapter(request -> request, answer -> answer.replaceAll(",?\"(captures|operations)\":\\[]", ""));
