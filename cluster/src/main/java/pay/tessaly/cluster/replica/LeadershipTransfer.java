@@ -109,10 +109,11 @@ final class LeadershipTransfer {
                 : Shard.NO_REPLICA_ID;
     }
 
-    /** A leader that is leaving takes whichever peer keeps up. */
+    /** A leader that is leaving takes whichever peer keeps up, but an unwilling one only if there is no other. */
     private int leave(Placement placement, Consensus group, boolean busy) {
-        return keepingUp(placement, group)
+        return willing(placement, group)
                 .findFirst()
+                .or(() -> keepingUp(placement, group).findFirst())
                 .filter(_ -> !busy || departure.letsBusyLeaderGo(reactor.loop().nowMs()))
                 .orElse(Shard.NO_REPLICA_ID);
     }
