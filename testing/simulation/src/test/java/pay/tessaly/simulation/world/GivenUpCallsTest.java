@@ -113,7 +113,7 @@ class GivenUpCallsTest extends DoubtWorld {
         answer(DoubtWorld::isWrite, REJECTION);
         payOut();
         time.passMs(100);
-        Restarts.ofLeader(world, ShardKinds.LEDGER, "a");
+        Restarts.ofLeaderOnceAnswered(world, ShardKinds.LEDGER, "a");
         time.passMs(90_000);
 
         assertThat(status(PAYOUT)).isEqualTo("failed");
