@@ -1,7 +1,7 @@
 import { LONGEST_HOLD_MS } from "./weather.mjs";
 import { group, hasEnded, isFinal, isOk, isRefusal, legIn, sum } from "./tools.mjs";
 
-/** @import { Answer, Body, Call, Entry, Evidence } from "./types.js" */
+/** @import { Answer, Body, Break, Call, Entry, Evidence } from "./types.js" */
 
 /** The path of the resource that an entry or operation belongs to. @param {Partial<Record<"checkout" | "refund" | "payout" | "seller", string>>} owner */
 export function pathOf({ checkout, refund, payout, seller }) {
@@ -185,8 +185,22 @@ export function tamper(items, test, change) {
   return items.flatMap((item, index) => (index !== at ? [item] : change ? [{ ...item, ...change(item) }] : []));
 }
 
-/** The final answers, with one of them changed. @param {Facts} facts @param {(final: Answer) => unknown} test @param {Answer} change */
+/** The final answers, with one of them changed. @param {Facts} facts @param {(final: Answer, path: string) => unknown} test @param {Answer} change */
 export function tamperFinal({ saved, evidence }, test, change) {
-  const found = saved.find(({ final }) => test(final));
+  const found = saved.find(({ final, path }) => test(final, path));
   return found ? { finals: { ...evidence.finals, [found.path]: { ...found.final, ...change } } } : {};
+}
+
+/** The breaks, with one changed or left out. @param {Facts} facts @param {(found: Break) => unknown} test @param {() => Partial<Break>} [change] */
+export const tamperBreak = ({ evidence: { breaks } }, test, change) =>
+  breaks.some(test) ? { breaks: tamper(breaks, test, change) } : {};
+
+/** The breaks, and one about the gateway's last capture, which the restore, if any, didn't lose. @param {Facts} facts @param {string} cause */
+export function inventBreak({ evidence: { breaks, operations } }, cause) {
+  const captures = operations.filter(({ type, status }) => type === "capture" && status === "succeeded");
+  const last = captures.sort((one, other) => one.created - other.created).at(-1);
+  if (!last) return {};
+  const { id, checkout, seller } = last;
+  const found = { id: "invented", status: "resolved", resolution: "matched", cause, gateway_operation: id };
+  return { breaks: [...breaks, { ...found, checkout, seller }] };
 }

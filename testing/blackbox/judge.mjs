@@ -31,12 +31,15 @@ function hold(promise, facts) {
   return result;
 }
 
-/** Holds the evidence against each promise, and then a spoiled copy, which must fare worse. @param {Evidence} evidence @returns {Verdict[]} */
+/** Holds the evidence against each promise, and then its spoiled copies, which must each fare worse. @param {Evidence} evidence @returns {Verdict[]} */
 export function judge(evidence) {
   const facts = new Facts(evidence);
   return PROMISES.map((promise) => {
     const result = hold(promise, facts);
-    const spoiled = hold(promise, new Facts({ ...evidence, ...promise.spoil(facts) }));
-    return { name: promise.name, ...result, caught: spoiled.broken > result.broken };
+    const changes = [promise.spoil(facts)].flat().filter((change) => Object.keys(change).length > 0);
+    const caught =
+      changes.length > 0 &&
+      changes.every((change) => hold(promise, new Facts({ ...evidence, ...change })).broken > result.broken);
+    return { name: promise.name, ...result, caught };
   });
 }

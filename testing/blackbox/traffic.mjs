@@ -38,6 +38,7 @@ export class Traffic {
   /** After a restore, a shop goes on with what it still wants once it is told of the resume. */
   resumed = new AbortController();
   #rushed = 0;
+  #inCrowd = 0;
   #shipping = new AbortController();
 
   /** @param {import("./rig.mjs").Rig} rig @param {string} seed */
@@ -55,7 +56,7 @@ export class Traffic {
       while (this.arriving && this.arrivals - before < ((now() - start) / 1000) * CHECKOUTS_PER_S) {
         const number = this.arrivals++;
         const lateMs = now() - start - ((number - before) * 1000) / CHECKOUTS_PER_S;
-        if (lateMs > MAX_LATE_MS || this.clients.size >= MAX_OPEN_CLIENTS) {
+        if (lateMs > MAX_LATE_MS || this.clients.size - this.#inCrowd >= MAX_OPEN_CLIENTS) {
           this.leftOut++;
           continue;
         }
@@ -74,12 +75,13 @@ export class Traffic {
     }
   }
 
-  /** More shoppers, none of whom is left out. @param {number} perSecond @param {number} seconds */
+  /** More shoppers, none of whom is left out or keeps another out. @param {number} perSecond @param {number} seconds */
   async crowd(perSecond, seconds) {
     for (let start = now(), count = 0; count < perSecond * seconds; count++) {
       while (count > ((now() - start) / 1000) * perSecond) await sleep(10);
       const id = `x${this.#rushed++}`;
-      this.spawn(rush(this, `/v1/checkouts/${id}`, new Dice(`${this.seed}/${id}`)));
+      this.#inCrowd++;
+      this.spawn(rush(this, `/v1/checkouts/${id}`, new Dice(`${this.seed}/${id}`)).then(() => this.#inCrowd--));
     }
   }
 

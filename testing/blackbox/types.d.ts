@@ -202,7 +202,8 @@ export type Expect = (holds: unknown, ...context: unknown[]) => void;
 export type Pledge = {
   name: string;
   check(facts: import("./facts.mjs").Facts, expect: Expect): void;
-  spoil(facts: import("./facts.mjs").Facts): Partial<Evidence>;
+  /** Each is one spoiled copy's change, and is empty if the record has nothing to spoil in that way. */
+  spoil(facts: import("./facts.mjs").Facts): Partial<Evidence> | Partial<Evidence>[];
 };
 
 export type Verdict = { name: string; checked: number; broken: number; examples: string[]; caught: boolean };

@@ -85,7 +85,21 @@ export const CLIENT_PROMISES = [
         }
       }
     },
-    spoil: (facts) => tamperFinal(facts, ({ status }) => status === "completed", { status: "compensated" }),
+    spoil(facts) {
+      const { lost, calls } = facts.evidence;
+      const shown = calls.filter((call) => lost && call.sent > lost.backedUp && call.sent < lost.to && isOk(call));
+      /** @param {string} was @param {string} is */
+      const comesBack = (was, is) => {
+        const paths = new Set(shown.filter(({ answer }) => answer.status === was).map(({ path }) => path));
+        return tamperFinal(facts, (_, path) => paths.has(path), { status: is });
+      };
+      return [
+        comesBack("completed", "compensated"),
+        comesBack("compensated", "completed"),
+        comesBack("succeeded", "failed"),
+        comesBack("paid", "failed"),
+      ];
+    },
   },
   {
     name: "2 Everything is final within 60 s of the heal",

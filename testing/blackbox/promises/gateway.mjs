@@ -1,5 +1,5 @@
 // Promises about what really happened at the gateway.
-import { creditTo, pathOf, tamper, tamperFinal } from "../facts.mjs";
+import { creditTo, inventBreak, pathOf, tamper, tamperBreak, tamperFinal } from "../facts.mjs";
 import { CLOCK_SLACK_MS, group, sum } from "../tools.mjs";
 import { ASKED_TYPES } from "../witnesses.mjs";
 
@@ -37,15 +37,20 @@ function checkoutIsTrue(facts, path, final) {
     const isTaken = sold.every((leg) =>
       captures.some((each) => each.seller === leg.seller && each.amount === leg.amount),
     );
-    return isTaken && captures.length === sold.length && refunds.length === 0 && noHold;
+    const due = sold.length > 0 ? "completed" : "compensated";
+    return status === due && isTaken && captures.length === sold.length && refunds.length === 0 && noHold;
   }
-  /** Charged-back money counts as returned. @param {Operation} each */
+  /** Charged-back money counts as returned. A client's refund doesn't, since only a sale can have one. @param {Operation} each */
   const isReturned = (each) => {
-    const rest = each.amount - facts.totalUnder(each, "refund");
-    return rest >= 0 && rest <= facts.totalUnder(each, "chargeback");
+    const reversed = sum(refunds, ({ parent, amount }) => (parent === each.id ? amount : 0));
+    const rest = each.amount - reversed;
+    return rest >= 0 && rest <= facts.totalUnder(each, "chargeback") && reversed === facts.totalUnder(each, "refund");
   };
-  return noHold && captures.every(isReturned);
+  return status === "compensated" && noHold && captures.every(isReturned);
 }
+
+/** @param {Facts} facts @param {Operation[]} payouts */
+const cameBack = (facts, payouts) => payouts.some((each) => facts.totalUnder(each, "payout_return") > 0);
 
 /**
  * What an operator ended must read `declined`. Anything else may only if the gateway declined it, or had
@@ -114,11 +119,33 @@ export const GATEWAY_PROMISES = [
             ? checkoutIsTrue(facts, path, final)
             : sum(moves, ({ amount }) => amount) === (final.status === "failed" ? 0 : final.amount) &&
               moves.every(({ currency }) => type === "refund" || currency === final.currency) &&
+              (final.status === "returned") === cameBack(facts, moves) &&
               isDeclineTrue(facts, path, final);
         expect(isTrue, path, final, facts.operationsOf(path));
       }
     },
-    spoil: (facts) => tamperFinal(facts, ({ status }) => status === "completed", { status: "compensated" }),
+    spoil(facts) {
+      /** @param {string} path @param {string} type */
+      const allHave = (path, type) =>
+        facts.moved(path, "capture").every((each) => facts.totalUnder(each, type) === each.amount);
+      /** A sale that was charged back whole leaves the record of an undone one. @param {(final: Answer, path: string) => unknown} test */
+      const undo = (test) =>
+        tamperFinal(
+          facts,
+          (final, path) => final.status === "completed" && !allHave(path, "chargeback") && test(final, path),
+          { status: "compensated" },
+        );
+      /** @param {string} is @param {string} reads */
+      const misread = (is, reads) => tamperFinal(facts, ({ status }) => status === is, { status: reads });
+      return [
+        undo(({ per_leg }) => !per_leg),
+        undo(({ per_leg }) => per_leg),
+        undo((_, path) => allHave(path, "refund")),
+        misread("compensated", "completed"),
+        misread("paid", "returned"),
+        misread("returned", "paid"),
+      ];
+    },
   },
   {
     name: "2 No money moves after a final status was heard",
@@ -184,7 +211,15 @@ export const GATEWAY_PROMISES = [
         expect(isTrue, found, operation);
       }
     },
-    spoil: ({ evidence }) => ({ breaks: tamper(evidence.breaks, ({ cause }) => cause === "wrong_amount") }),
+    spoil: (facts) => [
+      tamperBreak(facts, ({ cause }) => cause === "wrong_amount"),
+      inventBreak(facts, "missing_in_ledger"),
+      tamperBreak(
+        facts,
+        ({ cause, resolution }) => facts.evidence.lost && cause === "missing_in_ledger" && resolution === "matched",
+        () => ({ status: "open", resolution: undefined }),
+      ),
+    ],
   },
   {
     name: "A restored cluster asks nothing of the gateway until it is resumed",

@@ -1,6 +1,6 @@
 // Promises about what the gateway does by itself. Each expectation is worked out from the gateway's true record.
 import { isDeepStrictEqual } from "node:util";
-import { creditTo, pathOf, tamper } from "../facts.mjs";
+import { creditTo, inventBreak, pathOf, tamper, tamperBreak } from "../facts.mjs";
 import { group, sum } from "../tools.mjs";
 import { isLateFact } from "./gateway.mjs";
 
@@ -101,6 +101,9 @@ export const LATE_FACT_PROMISES = [
       }
       expect(judged === aboutLegs.length, "a break names no leg", aboutLegs);
     },
-    spoil: ({ evidence }) => ({ breaks: tamper(evidence.breaks, ({ cause }) => cause === "over_refunded") }),
+    spoil: (facts) => [
+      tamperBreak(facts, ({ cause }) => cause === "over_refunded"),
+      inventBreak(facts, "under_refunded"),
+    ],
   },
 ];

@@ -201,7 +201,7 @@ export const LEDGER_PROMISES = [
         expect(checkout?.status === "completed" && isRight, leg, own);
       }
     },
-    spoil: (facts) => tamperFinal(facts, ({ reason }) => reason === "exceeds_captured", { status: "succeeded" }),
+    spoil: (facts) => tamperFinal(facts, ({ status }) => status === "succeeded", { amount: Number.MAX_SAFE_INTEGER }),
   },
   {
     name: "A run pays each due balance whole and once, skips a held seller, and sums up truly",
