@@ -36,8 +36,8 @@ of per-leg capture, pending funds and 3-D Secure. `--round-trip` delays all byte
 
 ## The promises
 
-Numbers are those of [Guarantees](../docs/guarantees.md). Each check also runs on a spoiled copy of the record, and a
-full run fails unless every one of them notices.
+Numbers are those of [Guarantees](../docs/guarantees.md). Each check also runs on one or more spoiled copies of the record, and a
+full run fails unless every one of them is noticed.
 
 | Promise | How it is checked |
 | --- | --- |
@@ -83,7 +83,7 @@ These count as true only after a restore, as the manual says, and only where the
 | --- | --- |
 | `timed_out` before its time | All captures were due at the loss, some were never made, and nothing was declined or voided |
 | A `declined` leg with no capture | Its capture was asked for before the backup ended |
-| No `per_leg` | Every leg's cancel was sent, and the lost cluster voided the hold |
+| No `per_leg` | Every leg's cancel was sent, and a lost cluster of 0.3 voided the hold |
 | No event for a pass | The lost cluster charged the shopper after the backup began |
 | A payout that its balance doesn't cover | The lost cluster made it |
 | A break | It is a row of the lost cluster's that the backup lacks or had open, and it ends as matched |

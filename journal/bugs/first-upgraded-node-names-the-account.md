@@ -10,6 +10,8 @@
 
 **What stays as in 0.3.0.** Until a second node is upgraded, the first is checked by the id alone. If most nodes are given the wrong account, that goes on record. Checking an old operation of the books at the gateway would catch both.
 It wasn't built, since a provider that has archived that operation would then stop every node in an upgrade.
+The feed is never archived, but 0.3.0 stored nothing of its rows except the first id and a count. Asking for a row with the cluster's name among the first fails both ways: the right account may begin with an earlier system's rows, and the wrong one may serve a cluster of the same name.
+With nothing on record that the two accounts don't share, any rule that refuses the wrong one also refuses some right one.
 
 **Cost.** Up to a few more settings for each gateway. One wrong node also stops the calls of one right node, until it is put right or a third is upgraded.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Once the restore is finished, one that the search doesn't show starts as a new call.
 
-**Cost.** None. Until `recover --finish`, a rejected refund or payout still needs an operator.
+**Cost.** None. The time before `recover --finish` has [a fix of its own](rejected-transfer-waits-for-finish.md).
 
 **Test.** `RepeatedRunTest.aNewRunsRejectedPayoutFailsOnceTheRestoreIsFinished`.

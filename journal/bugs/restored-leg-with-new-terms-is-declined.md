@@ -2,11 +2,14 @@
 
 **Found by** the black-box scenario `old-backup`, once it had legs that end alone.
 
-**How it shows.** After the backup a leg's capture meets a stored 500, and the cluster is lost. After the resume the leg is captured for another amount. It ends `declined` after 45 s, and its shopper isn't charged. With the first amount it is captured.
+**How it showed.** After the backup a leg's capture met a stored 500, and the cluster was lost. After the resume the leg was captured for another amount. It ended `declined` after 45 s, and its shopper wasn't charged. With the first amount it was captured.
 
 **Cause.** The gateway still has the key, with the first request, and rejects another one under it. The stored error left no operation, so the restored cluster knows nothing of that key.
 
-**It is open,** and no fix was built. A void skips the keys that the lost cluster may have used, but for a capture that key is all that keeps a held-up request of the lost cluster from charging twice, at a gateway that promises no bounds.
-A fix would skip them only where the profile proves that no such request is left.
+**Fix.** When the capture of one leg of a restored hold is rejected, its key is given up at once, and a look-up must show that the hold has no such capture. The next attempt then skips the eight keys that the lost cluster may have used.
+Skipping them from the start, as a void does, would have been simpler. But the first key is all that stops a second charge if the restore's search had missed a capture.
+At a gateway that promises no bounds a request of the lost cluster may still run, so the key is kept and nothing changes.
 
-**Test.** `UntracedTest.alsoForAnotherAmount` is expected to fail.
+**Cost.** Such a leg that the gateway rejects under any key is declined a few seconds later.
+
+**Test.** `RejectedAfterRestoreTest.aLegWhoseCaptureMetStoredErrorsIsCapturedAnew`, and the two tests after it.

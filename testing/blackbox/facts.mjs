@@ -151,13 +151,13 @@ export class Facts {
     );
   }
 
-  /** A hold whose legs were all canceled leaves the same void as one that was canceled whole, and comes back as such. @param {string} path */
+  /** In release 0.3, a hold whose legs were all canceled left the same void as one that was canceled whole, and comes back as such. @param {string} path */
   lostItsLegCancels(path) {
-    const { lost, finals } = this.evidence;
+    const { lost, finals, oldUntil } = this.evidence;
     const { per_leg, legs = [] } = finals[path] ?? {};
     return (
       !per_leg &&
-      this.leftByLostCluster(path, "void").some(({ created }) => lost && created > lost.from) &&
+      this.leftByLostCluster(path, "void").some(({ created }) => lost && created > lost.from && created < oldUntil) &&
       legs.every(({ seller }) => lost && this.asked(path, "leg-cancel", seller) < lost.to) &&
       this.operationsOf(path).every(({ type }) => type !== "capture")
     );

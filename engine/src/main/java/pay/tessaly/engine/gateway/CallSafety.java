@@ -289,6 +289,16 @@ final class CallSafety {
         sawStoredError = true;
     }
 
+    /**
+     * Just after a rejection, which may only mean that a lost cluster has used the key for other terms. Its requests were outwaited
+     * before this call could open, so a look-up decides on a new key as soon as this cluster's are too.
+     */
+    void giveUpLostKey(long nowMs) {
+        if (ending == null && profile.promisesBounds()) {
+            stopSending(Outcome.Result.KEY_DEAD, copyUnanswered || earlierLeaderMayHaveSent ? outwaitedMs() : nowMs);
+        }
+    }
+
     /** It says nothing of earlier copies, so a look-up comes next. */
     private void onRejected() {
         firstRejectedMs = Math.min(firstRejectedMs, lastSentMs);
@@ -316,7 +326,7 @@ final class CallSafety {
             // No copy of this call can have made that operation, so it is of an earlier use of the id.
             absent = true;
             madeNothing = true;
-            if (ending == null) {
+            if (ending == null || (kind == OperationRef.Kind.CAPTURE && ending == Outcome.Result.KEY_DEAD)) {
                 stopSending(Outcome.Result.DECLINED, outwaitedMs());
             }
         } else if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN
@@ -343,6 +353,11 @@ final class CallSafety {
     private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long knownMs) {
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
             return;
+        }
+        boolean isTransfer = kind == OperationRef.Kind.REFUND || kind == OperationRef.Kind.PAYOUT;
+        if (origin == Origin.LOST_CLUSTER && isTransfer && profile.promisesBounds()) {
+            // The resume has outwaited its requests, so this look-up proves that they made nothing.
+            origin = Origin.NOBODY;
         }
         replayUntilMs = Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS);
         replaysOnce = replayUntilMs <= nowMs;

@@ -381,6 +381,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             safety().longProofLeftMs(nowMs)
                     .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.STORED_ERROR, leftMs));
         } else if (gatewayResult == GatewayResult.Nothing.REJECTED) {
+            if (longProofs.mayHaveLostKey(ref())) {
+                safety().giveUpLostKey(nowMs);
+            }
             safety().rejectionLeftMs(nowMs)
                     .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.REJECTED, leftMs));
         }

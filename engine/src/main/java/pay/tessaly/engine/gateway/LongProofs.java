@@ -28,6 +28,11 @@ record LongProofs(
                 && checkout.reversesWhole(ref.part());
     }
 
+    boolean mayHaveLostKey(OperationRef ref) {
+        return sagas.apply(ref.owner()) instanceof Checkout checkout
+                && checkout.steps().mayHaveLostKey(ref);
+    }
+
     /** See {@link Saga#isOutdated}. */
     boolean isOutdated(OperationRef ref) {
         Saga saga =

@@ -184,6 +184,9 @@ public final class Checkout implements Saga {
         if (step == null || !step.settle(outcome, context.nowMs())) {
             return false;
         }
+        if (kind == Kind.CAPTURE && step.isOpen()) {
+            steps.skipLostKeys(leg, context.nowMs());
+        }
         if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
             context.clawbacks().review(this, leg, false, context);
         }

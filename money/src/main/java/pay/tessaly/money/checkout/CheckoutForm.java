@@ -17,6 +17,7 @@ final class CheckoutForm {
     private static final int RESTORED = 1024;
     private static final int RESENT = 2048;
     private static final int SKIPS_VOID_KEYS = 4096;
+    private static final int VOID_NAMES_LEGS = 8192;
 
     private CheckoutForm() {}
 
@@ -37,6 +38,7 @@ final class CheckoutForm {
                         | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS)
                         | (checkout.restores == 0 ? 0 : RESTORED)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
+                        | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
                         | (checkout.resent ? RESENT : 0))
                 .number(checkout.unposted);
         out.number(checkout.deadlineMs - createdAtMs).number(checkout.changedAtMs - createdAtMs);
@@ -72,6 +74,7 @@ final class CheckoutForm {
         checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
         checkout.restores = (flags & RESTORED) != 0 ? in.count() : 0;
         checkout.steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
+        checkout.steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
         checkout.resent = (flags & RESENT) != 0;
         return checkout;
     }

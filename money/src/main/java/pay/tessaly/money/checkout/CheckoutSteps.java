@@ -47,6 +47,9 @@ public final class CheckoutSteps implements Encodable {
     /** After a restore, a void's reason may differ from the lost cluster's. The gateway would reject it under a key that it has seen. */
     boolean skipsVoidKeys;
 
+    /** Its legs all ended alone and unsold, and its void says so. Never set below V0_4, since a key keeps its request. */
+    boolean voidNamesLegs;
+
     CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
         this.checkout = checkout;
         this.order = order;
@@ -155,6 +158,18 @@ public final class CheckoutSteps implements Encodable {
         }
     }
 
+    /** Whether the lost cluster may have used this key of a single leg's capture, for other terms. */
+    public boolean mayHaveLostKey(OperationRef ref) {
+        return ref.kind() == Kind.CAPTURE && perLeg != null && skipsVoidKeys && ref.attempt() <= VOID_KEYS_SKIPPED;
+    }
+
+    /** A capture's key is all that keeps it from being made twice, so this waits for the proof that it never was. */
+    void skipLostKeys(int leg, long nowMs) {
+        while (perLeg != null && skipsVoidKeys && capture(leg).attempt() <= VOID_KEYS_SKIPPED) {
+            capture(leg).open(nowMs);
+        }
+    }
+
     /** The call that a leg's first attempt makes on this hold, whether or not the step is open. */
     public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
         Order.Leg sold = order.legs().get(leg);
@@ -188,7 +203,7 @@ public final class CheckoutSteps implements Encodable {
             call = call.because(
                     reason == Checkout.Reason.NONE
                             ? PerLeg.LEGS_ENDED
-                            : reason.name().toLowerCase(Locale.ROOT));
+                            : (voidNamesLegs ? PerLeg.LEGS : "") + reason.name().toLowerCase(Locale.ROOT));
         } else if (kind == Kind.CAPTURE && perLeg != null) {
             call = call.because(LegTerms.label(sold(leg).split()));
         } else if (kind == Kind.AUTHORIZATION && order.threeDSecure() != null) {

@@ -10,6 +10,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.journal.Split;
@@ -36,8 +37,11 @@ import pay.tessaly.money.saga.Verdict;
  * </ul>
  */
 public final class PerLeg implements Encodable {
+    /** Starts the reason of a void that follows the last leg's end. If none was sold, the checkout's reason is the rest. */
+    static final String LEGS = "legs_";
+
     /** The reason of the void that frees what a completed checkout didn't capture. It is no sign of undoing. */
-    public static final String LEGS_ENDED = "legs_ended";
+    public static final String LEGS_ENDED = LEGS + "ended";
 
     public enum State {
         WAITING,
@@ -125,7 +129,7 @@ public final class PerLeg implements Encodable {
         return Verdict.OK;
     }
 
-    private static PerLeg of(Checkout checkout) {
+    static PerLeg of(Checkout checkout) {
         CheckoutSteps steps = checkout.steps();
         if (steps.perLeg == null) {
             steps.perLeg = new PerLeg(
@@ -149,6 +153,17 @@ public final class PerLeg implements Encodable {
                 end(leg, State.EXPIRED, context);
             }
         }
+    }
+
+    /** Only while the funds aren't known to be held, when no capture is open. */
+    void declineUnopened(Checkout checkout, Context context) {
+        for (int leg = 0; leg < legs.size(); leg++) {
+            if (state(leg) == State.CAPTURING) {
+                end(leg, State.DECLINED, context);
+            }
+        }
+        giveUpIfAllDropped(checkout, context);
+        checkout.advance(context);
     }
 
     /** The checkout's transitions while its funds are held. */
@@ -179,6 +194,8 @@ public final class PerLeg implements Encodable {
 
     private void giveUpIfAllDropped(Checkout checkout, Context context) {
         if (legs.stream().allMatch(leg -> leg.state.isDropped())) {
+            checkout.steps().voidNamesLegs |=
+                    checkout.phase().isUndecided() && context.level().atLeast(FeatureLevel.V0_4);
             checkout.giveUp(
                     count(State.DECLINED) > 0
                             ? Reason.CAPTURE_DECLINED

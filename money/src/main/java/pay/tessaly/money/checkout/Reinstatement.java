@@ -37,6 +37,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
             // The wait has its own rules for a pass. A failure that came too late would have been followed by a void.
             if (hold != null && hold.status() == Trace.Status.DECLINED) {
                 settleHold();
+            } else if (hold != null && hold.wasMade() && checkout.perLeg() != null) {
+                // These captures were due at the pass, and one that failed alone leaves no void.
+                PerLeg.of(checkout).declineUnopened(checkout, context);
             }
             return;
         }
@@ -57,7 +60,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
 
     private boolean hasLegsThatEndAlone(@Nullable Trace voiding) {
         boolean isShown = traces.stream().anyMatch(each -> LegTerms.ofLabel(each.reason()) != null)
-                || (voiding != null && voiding.reason().equals(PerLeg.LEGS_ENDED));
+                || (voiding != null && voiding.reason().startsWith(PerLeg.LEGS));
         return checkout.perLeg() != null || (isShown && checkout.awaitsCaptureRequest());
     }
 
@@ -106,9 +109,8 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 PerLeg.capture(checkout, sellerOf(leg), terms, context);
             }
         });
-        PerLeg legs = checkout.perLeg();
-        if (voiding != null && legs != null && hadExpired(voiding)) {
-            legs.expire(context);
+        if (voiding != null && hadExpired(voiding)) {
+            PerLeg.of(checkout).expire(context);
             checkout.advance(context);
         } else if (voiding != null) {
             checkout.waitingLegs().forEach(leg -> PerLeg.cancel(checkout, leg.seller(), context));
@@ -132,7 +134,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
 
     private boolean hadExpired(Trace voiding) {
         return reasonOf(voiding) == Reason.TIMED_OUT
-                || (!voiding.reason().equals("canceled") && context.nowMs() >= checkout.deadlineMs);
+                || (!nameIn(voiding).equals("canceled") && context.nowMs() >= checkout.deadlineMs);
     }
 
     private void settleHold() {
@@ -271,9 +273,13 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     /** The first release gave the gateway no reason. */
     private static Reason reasonOf(Trace undoing) {
         return Reason.ALL.stream()
-                .filter(reason -> reason != Reason.NONE && reason.name().equalsIgnoreCase(undoing.reason()))
+                .filter(reason -> reason != Reason.NONE && reason.name().equalsIgnoreCase(nameIn(undoing)))
                 .findFirst()
                 .orElse(Reason.CANCELED);
+    }
+
+    private static String nameIn(Trace undoing) {
+        return undoing.reason().substring(undoing.reason().startsWith(PerLeg.LEGS) ? PerLeg.LEGS.length() : 0);
     }
 
     private @Nullable Trace find(Kind kind, int leg) {

@@ -93,10 +93,15 @@ final class RestoredOutcomes {
         boolean wasDeclined = before.path("reason").asString("").equals("authorization_declined")
                 && has(traces, OperationType.AUTHORIZATION);
         boolean sameCode = before.path("decline_code").equals(after.path("decline_code"));
+        boolean wasHeld = traces.stream()
+                .anyMatch(each ->
+                        each.type() == OperationType.AUTHORIZATION && each.status() == OperationStatus.SUCCEEDED);
+        boolean showsLegs = has(traces, OperationType.CAPTURE)
+                || (wasHeld && isVoided && before.path("legs").valueStream().allMatch(leg -> leg.has("finished_at")));
         return ofLegs
                 && (!wasDeclined || (sameReason && sameCode))
                 && (!isSettled(before) || before.has("decline_code") || !after.has("decline_code"))
-                && (!before.has("per_leg") || after.has("per_leg") || !has(traces, OperationType.CAPTURE))
+                && (!before.has("per_leg") || after.has("per_leg") || !showsLegs)
                 && switch (status(before)) {
                     case "completed" -> status(after).equals("completed");
                     case "compensated", "compensating" -> {

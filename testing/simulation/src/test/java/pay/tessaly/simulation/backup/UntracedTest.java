@@ -2,10 +2,8 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
@@ -64,31 +62,6 @@ class UntracedTest {
         shop.steps.resume("{}");
 
         assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensated");
-    }
-
-    @Test
-    void aLegWhoseCaptureMetAStoredErrorIsCapturedAnew() {
-        assertThat(capturedAnewAfterStoredError(600)).containsExactly(600L);
-    }
-
-    @Test
-    @ExpectedToFail(value = "restored-leg-with-new-terms-is-declined", withExceptions = AssertionError.class)
-    void alsoForAnotherAmount() {
-        assertThat(capturedAnewAfterStoredError(700)).containsExactly(700L);
-    }
-
-    private List<Long> capturedAnewAfterStoredError(long amount) {
-        shop.order("c", Shop.MANUAL, "a");
-        shop.backUp();
-        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
-        shop.call("POST", "/v1/checkouts/c/legs/a/capture?wait=1", "{\"amount\": 600}");
-        shop.restoreAndPromote();
-        shop.steps.resume("{}");
-        shop.call("POST", "/v1/checkouts/c/legs/a/capture", "{\"amount\": " + amount + '}');
-        shop.world.time().passMs(120_000);
-        return shop.made(OperationType.CAPTURE).stream()
-                .map(OperationRecord::amount)
-                .toList();
     }
 
     /** The client sends the same two requests again in both, so whatever a restore does is wrong for one. */

@@ -1,0 +1,71 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** What a restored payment shows beside its status and its amount. */
+class RestoredDetailsTest {
+    private final Shop shop = new Shop();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderWhoseLegsWereAllCanceledStaysPerLeg(boolean isInBackup) {
+        if (!isInBackup) {
+            shop.backUp();
+        }
+        shop.order("c", Shop.MANUAL, "a", "b");
+        if (isInBackup) {
+            shop.backUp();
+        }
+        shop.post("c/legs/a/cancel");
+        shop.post("c/legs/b/cancel");
+        shop.world.time().passMs(2000);
+        shop.restoreAndPromote();
+        shop.steps.await("can_fail");
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.post("c/legs/a/cancel");
+
+        JsonNode order = shop.world.client().get("/v1/checkouts/c");
+        assertThat(order.path("per_leg").asBoolean(false)).isTrue();
+        assertThat(order.path("status").asString()).isEqualTo("compensated");
+        assertThat(order.findValuesAsString("reason")).containsExactly("canceled", "canceled", "canceled");
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-shifts-refund-fee", withExceptions = AssertionError.class)
+    void refundsThatAreSentAgainInAnotherOrderKeepTheirFees() {
+        List<Long> fees = refundAndLose();
+
+        assertThat(List.of(refund("second"), refund("first")).reversed()).isEqualTo(fees);
+    }
+
+    @Test
+    void butTheirSumAndTheBalanceAreAsTheyWere() {
+        List<Long> fees = refundAndLose();
+
+        assertThat(refund("second") + refund("first")).isEqualTo(fees.getFirst() + fees.getLast());
+        assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
+    }
+
+    private List<Long> refundAndLose() {
+        shop.call("PUT", "/v1/checkouts/c?wait=5", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok",
+                 "legs": [{"seller": "a", "amount": 1000, "fee": 100}]}""");
+        shop.backUp();
+        List<Long> fees = List.of(refund("first"), refund("second"));
+        shop.restoreAndPromote();
+        return fees;
+    }
+
+    /** Gives its fee. */
+    private long refund(String id) {
+        return shop.call("PUT", "/v1/checkouts/c/refunds/" + id + "?wait=5", "{\"seller\": \"a\", \"amount\": 5}")
+                .number("fee");
+    }
+}
