@@ -142,6 +142,7 @@ class BackupIT {
             assertThat(booked(admin)).containsExactlyInAnyOrderElementsOf(moved);
             tpay(0, "verify", url);
             assertThat(tpay(0, "recover", "--finish", url)).contains("no longer searched");
+            assertThat(tpay(0, "recover", "--finish", url)).contains("finished already");
             assertThat(cluster.crashes()).isEmpty();
         }
         aDamagedBackupIsRefused();

@@ -149,10 +149,14 @@ public final class RestoreRoutes {
         if (!stage(exchange).hasResumed()) {
             throw new Problem(409, "not_reconciled", "run `tpay recover --resume` first");
         }
+        boolean wasRestored = stage(exchange) != RecoveryStage.LIVE || RecoveryStage.hasOutwaited(exchange.placement());
         exchange.configure(
                 RecoveryStage.SETTING,
                 "",
-                () -> exchange.json(200, json -> json.writeBooleanProperty("searching", false)));
+                () -> exchange.json(
+                        200,
+                        json -> json.writeBooleanProperty("searching", false)
+                                .writeBooleanProperty("was_restored", wasRestored)));
     }
 
     /** An operator's own pause stays. */

@@ -415,6 +415,7 @@ schemas:
     required: [searching]
     properties:
       searching: {type: boolean}
+      was_restored: {type: boolean, description: It stays true when the call is repeated.}
   GatewayCallback:
     type: object
     required: [operation]

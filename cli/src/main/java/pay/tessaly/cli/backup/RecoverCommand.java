@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -60,6 +61,10 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (sendUnsent && !resume && !finish) {
             throw CommandFailure.misuse("--send-unsent needs --resume");
         }
+        if (finish && failing.isEmpty() && isFinished()) {
+            output.say(JsonNodeFactory.instance.objectNode().put("stage", "live"), "The restore is finished already.");
+            return 0;
+        }
         if (remote().get(RESTORE).path("stage").asString().equals("standby")) {
             throw new CommandFailure("stop the original for good, and run `tpay promote` first");
         }
@@ -92,6 +97,11 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         });
         output.say(report, describe(report));
         return 0;
+    }
+
+    private boolean isFinished() throws InterruptedException {
+        return remote().find(RESTORE).isMissingNode()
+                && remote().call("DELETE", RESTORE).path("was_restored").asBoolean();
     }
 
     private ObjectNode report() throws InterruptedException {
@@ -182,7 +192,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         lines.add("%d lost payouts, refunds and late facts are booked, and their breaks will close."
                 .formatted(report.path("booked").asInt()));
         if (report.path("overstated_count").asInt() > 0) {
-            lines.add("%d sellers %s, since a lost refund or chargeback of theirs isn't booked: %s"
+            lines.add("%d sellers %s, since a lost payout, refund or chargeback of theirs isn't booked: %s"
                     .formatted(
                             report.path("overstated_count").asInt(),
                             resume || finish ? "are on hold" : "will be held by --resume",

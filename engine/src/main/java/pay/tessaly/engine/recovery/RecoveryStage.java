@@ -49,7 +49,7 @@ public enum RecoveryStage {
     }
 
     /** It stays true after the last stage, and is never true of a cluster that wasn't restored. */
-    static boolean hasOutwaited(Placement placement) {
+    public static boolean hasOutwaited(Placement placement) {
         return Long.toString(placement.clusterId()).equals(placement.settings().get(OUTWAITED));
     }
 
