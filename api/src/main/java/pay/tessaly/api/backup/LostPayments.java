@@ -98,7 +98,9 @@ final class LostPayments {
         Difference difference = found.difference();
         Movement row = difference.either();
         OperationRef ref = references.parse(difference.reference());
-        if (ref == null || !difference.isLostRow() || row.type() == Movement.Type.CAPTURE) {
+        if (ref != null && difference.cause() == Difference.Cause.UNKNOWN_ROW) {
+            judgeUnknown(found, ref, done);
+        } else if (ref == null || !difference.isLostRow() || row.type() == Movement.Type.CAPTURE) {
             done.run();
         } else if (ref.kind() != OperationRef.Kind.PAYOUT) {
             find(ref, ref.owner(), saved -> {
@@ -133,9 +135,33 @@ final class LostPayments {
         }
     }
 
-    /** Those of the sold legs that the refund may be of. A break from before release 0.4 doesn't name the capture. */
+    /** A row that isn't understood can't be booked. It may be that of a refund or payout which the books lack. */
+    private void judgeUnknown(Break found, OperationRef ref, Runnable done) {
+        if (ref.kind() != OperationRef.Kind.PAYOUT && ref.kind() != OperationRef.Kind.REFUND) {
+            done.run();
+            return;
+        }
+        find(ref, Saga.key(ref.owner(), ref.part()), transfer -> {
+            if (transfer != null) {
+                done.run();
+            } else if (ref.kind() == OperationRef.Kind.PAYOUT) {
+                overstated.putIfAbsent(ref.owner(), found.id());
+                done.run();
+            } else {
+                find(ref, ref.owner(), checkout -> {
+                    if (checkout != null) {
+                        overstateSellers(Checkout.read(ref.owner(), checkout), found);
+                    }
+                    done.run();
+                });
+            }
+        });
+    }
+
+    /** Those of the sold legs that the refund may be of. An unknown row, or a break from before release 0.4, doesn't name the capture. */
     private void overstateSellers(Checkout checkout, Break found) {
-        String capture = found.difference().either().parent();
+        Movement row = found.difference().either();
+        String capture = row.type().isUnknown() ? "" : row.parent();
         for (int leg = 0; leg < checkout.order().legCount(); leg++) {
             if (checkout.isSold(leg)
                     && (capture.isEmpty()

@@ -1,8 +1,11 @@
 package pay.tessaly.engine.leader;
 
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.query.InspectionQuery;
@@ -10,6 +13,10 @@ import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -32,6 +39,20 @@ public final class LedgerLeader extends SagaLeader {
         duties = backOffice.start(leader, this::takeSpareForRun);
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
         stopMeasuring = context.scheduler().meters().watch(releases::measure);
+        if (recovery != null) {
+            recovery.searchForRuns(ledger, this::readSchedules);
+        }
+    }
+
+    private void readSchedules(Consumer<List<Schedule>> then) {
+        Shard home =
+                context.reactor().view().placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
+        Query query = new Query.OfFinance(FinanceQuery.Subject.SCHEDULES.of(""));
+        context.reactor().router().read(home.id(), query, 0, answer -> {
+            if (answer instanceof Answer.Ok ok) {
+                then.accept(Reply.valueOf(ok.body()).list(Schedule::read));
+            }
+        });
     }
 
     private int takeSpareForRun(int wanted) {
@@ -64,7 +85,12 @@ public final class LedgerLeader extends SagaLeader {
 
     private @Nullable Answer screen(LedgerCommand command) {
         return switch (command) {
-            case LedgerCommand.PayOut payOut -> refusal(Saga.key(payOut.seller(), payOut.id()));
+            case LedgerCommand.PayOut payOut -> {
+                Answer inDoubt = recovery == null ? null : recovery.refusal(payOut);
+                yield inDoubt != null ? inDoubt : refusal(Saga.key(payOut.seller(), payOut.id()));
+            }
+            case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) ->
+                recovery == null ? null : recovery.refusal(payOut);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
                 isReplaying() ? null : refusal(Saga.key(payOut.seller(), payOut.id()));
             case LedgerCommand.Release _ ->

@@ -181,7 +181,7 @@ final class DoubtedCheckouts {
             String id = unread.remove();
             if (shard.find(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;
-                new RecordSearch(checkout, searches)
+                new RecordSearch(checkout, searches, this::unknownRows)
                         .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
                             reads--;
                             commit(checkout, record);
@@ -228,7 +228,20 @@ final class DoubtedCheckouts {
                 .toList();
     }
 
+    private List<String> unknownRows(OperationRef ref) {
+        return allRowsOf(ref.owner()).stream()
+                .filter(row -> row.movement.type().isUnknown() && row.ref.equals(ref))
+                .map(row -> row.movement.id())
+                .toList();
+    }
+
     private List<Row> rowsOf(String id) {
+        return allRowsOf(id).stream()
+                .filter(row -> !row.movement.type().isUnknown())
+                .toList();
+    }
+
+    private List<Row> allRowsOf(String id) {
         List<Row> rows = new ArrayList<>();
         for (Break found : lostRows == null ? List.<Break>of() : lostRows.of(id)) {
             OperationRef ref = references.parse(found.difference().reference());

@@ -11,9 +11,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
+import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
 
-/** A leader's index of its checkout shard's open breaks that are rows which the books lack. It reads each break once. */
+/** A leader's index of its checkout shard's open breaks that are rows which the books lack, or which aren't understood. It reads each break once. */
 final class LostRows {
     static final int BREAKS_A_TURN = 2000;
 
@@ -38,13 +39,17 @@ final class LostRows {
         for (Break found : page) {
             readUpTo = found.number();
             String checkout = found.difference().checkout();
-            if (found.difference().isLostRow() && !checkout.isEmpty()) {
+            if (mayBeLost(found) && !checkout.isEmpty()) {
                 byCheckout.computeIfAbsent(checkout, _ -> new IntArrayList(2)).add(readUpTo);
                 losses.set(readUpTo, found.difference().either().type() != Movement.Type.CAPTURE);
                 onCheckout.accept(checkout);
             }
         }
         return page.size() < BREAKS_A_TURN;
+    }
+
+    private static boolean mayBeLost(Break found) {
+        return found.difference().isLostRow() || found.difference().cause() == Difference.Cause.UNKNOWN_ROW;
     }
 
     List<Break> of(String checkout) {
@@ -61,7 +66,7 @@ final class LostRows {
     private List<Break> stillOpen(IntStream numbers, int limit) {
         return numbers.mapToObj(breaks::find)
                 .filter(Objects::nonNull)
-                .filter(found -> found.isOpen() && found.difference().isLostRow())
+                .filter(found -> found.isOpen() && mayBeLost(found))
                 .limit(limit)
                 .toList();
     }

@@ -16,6 +16,7 @@ import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
@@ -41,6 +42,7 @@ final class LostTransfers {
     private final Gateway gateway;
     private final ShardFeed feed;
     private final Searches searches;
+    private final SincePromotion sincePromotion;
     private final References references;
     private int readUpTo;
     private boolean hasAllRows;
@@ -52,13 +54,15 @@ final class LostTransfers {
             SagaStateMachine sagas,
             Gateway gateway,
             ShardFeed feed,
-            Searches searches) {
+            Searches searches,
+            SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
         this.sagas = sagas;
         this.gateway = gateway;
         this.feed = feed;
         this.searches = searches;
+        this.sincePromotion = sincePromotion;
         references = new References(reactor.view().placement().clusterName());
     }
 
@@ -69,6 +73,19 @@ final class LostTransfers {
 
     private boolean canBook() {
         return sagas.level().atLeast(FeatureLevel.V0_4);
+    }
+
+    /** Once the feed is judged, an unknown payout is booked in one step with its returns. A known one's may still be on their way. */
+    boolean mayLackReturn(LedgerCommand.PayOut asked) {
+        if (reactor.loop().nowMs() - feed.judgedUpToMs() >= sincePromotion.ms()) {
+            return true;
+        }
+        String reference = references.reference(asked.firstAttempt());
+        return sagas.find(HeldCalls.keyOf(asked.firstAttempt())) instanceof Payout known
+                && (known.phase() == Payout.Phase.PENDING || known.phase() == Payout.Phase.PAID)
+                && feed.rowsOf(asked.seller()).stream()
+                        .anyMatch(row -> row.movement().type() == Movement.Type.PAYOUT_RETURN
+                                && row.reference().equals(reference));
     }
 
     /** How many rows the resume must still wait for. It is at least 1 while there may be more. */

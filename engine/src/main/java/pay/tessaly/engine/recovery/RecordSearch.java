@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,10 +30,13 @@ final class RecordSearch {
     private final Checkout checkout;
     private final Order order;
     private final Searches searches;
+    private final Function<OperationRef, List<String>> unknownRows;
     private final Map<OperationRef, List<GatewayOperation>> found = new HashMap<>();
     private int unanswered;
 
-    RecordSearch(Checkout checkout, Searches searches) {
+    /** @param unknownRows gives the ids of the rows with a reference that aren't understood */
+    RecordSearch(Checkout checkout, Searches searches, Function<OperationRef, List<String>> unknownRows) {
+        this.unknownRows = unknownRows;
         this.checkout = checkout;
         this.searches = searches;
         order = checkout.order();
@@ -51,7 +55,7 @@ final class RecordSearch {
             then.accept(this);
         }
         for (OperationRef ref : due) {
-            searches.find(ref, () -> true, result -> {
+            searches.find(ref, () -> unknownRows.apply(ref), () -> true, result -> {
                 found.put(ref, result.operations());
                 if (--unanswered == 0) {
                     start(inFeed, then);

@@ -3,6 +3,7 @@ package pay.tessaly.engine.recovery;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -16,6 +17,9 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.finance.Schedule;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OneStepSaga;
@@ -41,6 +45,8 @@ public final class Recovery {
     private final LostTransfers lostTransfers;
     private final HeldCalls held;
     private final @Nullable DoubtedCheckouts doubted;
+    private final Leader leader;
+    private @Nullable LostRuns lostRuns;
 
     /** Open checkouts that were saved as new since the resume. The gateway had no trace of them. */
     private final Set<String> untraced = new HashSet<>();
@@ -53,12 +59,13 @@ public final class Recovery {
             Gateway gateway,
             ShardFeed feed) {
         this.reactor = reactor;
+        this.leader = leader;
         this.sagas = sagas;
         this.dispatcher = dispatcher;
         this.gateway = gateway;
         sincePromotion = new SincePromotion(reactor, gateway);
-        searches = new Searches(reactor, leader, gateway, sincePromotion);
-        lostTransfers = new LostTransfers(reactor, leader, sagas, gateway, feed, searches);
+        searches = new Searches(reactor, leader, gateway, feed, sincePromotion);
+        lostTransfers = new LostTransfers(reactor, leader, sagas, gateway, feed, searches, sincePromotion);
         held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
@@ -82,6 +89,11 @@ public final class Recovery {
                         ? shard.restoration().count() > 0
                         : RecoveryStage.hasOutwaited(reactor.view().placement()));
         return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateway, feed) : null;
+    }
+
+    /** @param readSchedules gives the cluster's active schedules, or never answers */
+    public void searchForRuns(Ledger ledger, Consumer<Consumer<List<Schedule>>> readSchedules) {
+        lostRuns = new LostRuns(reactor, leader, ledger, searches, sincePromotion, readSchedules);
     }
 
     /** Takes on a call that has just been committed. A refund that the gateway has paid is settled in the same command. */
@@ -157,6 +169,13 @@ public final class Recovery {
                 : inDoubt;
     }
 
+    /** The answer to a client's payout that could read as paid although the lost cluster saw it come back, or null. */
+    public @Nullable Answer refusal(LedgerCommand.PayOut asked) {
+        return isReplaying() && lostTransfers.mayLackReturn(asked)
+                ? Answer.unavailable("the cluster was restored, and is finding out whether this payout came back")
+                : null;
+    }
+
     /** The answer to a call that is judged by this checkout's state, or null if that can be trusted. */
     public @Nullable Answer refusalUnlessKnown(String id) {
         return refusal(id, _ -> false);
@@ -201,7 +220,10 @@ public final class Recovery {
                         .filter(each -> each.key().compareTo(afterKey) > 0)
                         .limit(RecoveryStatus.MAX_LISTED)
                         .toList(),
-                (doubted == null ? 0 : doubted.count()) + held.examiningCount() + lostTransfers.count());
+                (doubted == null ? 0 : doubted.count())
+                        + (lostRuns == null ? 0 : lostRuns.count())
+                        + held.examiningCount()
+                        + lostTransfers.count());
     }
 
     /** Null while the leader is still reading its breaks. */
@@ -243,6 +265,9 @@ public final class Recovery {
         lostTransfers.tick();
         if (doubted != null) {
             doubted.tick();
+        }
+        if (lostRuns != null) {
+            lostRuns.tick();
         }
     }
 

@@ -39,7 +39,7 @@ public sealed interface RecoveryQuery extends Encodable {
     /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. The owner is empty below V0_4. */
     record FindLateFact(String operation, String owner) implements RecoveryQuery {}
 
-    /** Gives open breaks, oldest first. They include every row that the books lack, unless it is a capture's. */
+    /** Gives open breaks, oldest first. They include every row that the books lack or that isn't understood, unless it is a capture's. */
     record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
 
     /** What a node of release 0.3 asks in place of the first two. It is refused, since that release can't finish a recovery. */

@@ -37,7 +37,16 @@ public record Schedule(String id, Plan plan, long nextAtMs, boolean stopped) imp
 
     /** The id of the run for the time before {@code nextAtMs}. */
     String lastRunId() {
-        return id + '-' + IN_ID.format(Instant.ofEpochMilli(nextAtMs - plan.everyMs));
+        return runIdAt(nextAtMs - plan.everyMs);
+    }
+
+    public String runIdAt(long timeMs) {
+        return id + '-' + IN_ID.format(Instant.ofEpochMilli(timeMs));
+    }
+
+    /** The last of its times that isn't after this one, as if it had always existed. */
+    public long lastTimeBy(long timeMs) {
+        return timeMs - Math.floorMod(timeMs - nextAtMs, plan.everyMs);
     }
 
     @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
@@ -63,6 +65,39 @@ class ResentTooSoonTest {
         shop.world.time().passMs(90_000);
 
         assertThat(shop.call("GET", "/v1/checkouts/c", "").text("status")).startsWith("compensat");
+    }
+
+    enum InBackup {
+        MISSING,
+        PENDING,
+        PAID
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPayoutThatCameBackNeverAnswersPaid(InBackup inBackup) {
+        shop.sell("c", "a");
+        if (inBackup == InBackup.PENDING) {
+            shop.refuse("/v1/payouts", 502);
+        }
+        if (inBackup != InBackup.MISSING) {
+            shop.payOut("a", "p", 1);
+        }
+        shop.backUp();
+        shop.world.gateway().intercept(_ -> null);
+        assertThat(shop.payOut("a", "p", 30).text("status")).isEqualTo("paid");
+        shop.world.gateway().control("POST", "/sim/payout-returns", "{\"count\": 1}");
+        shop.world.time().passMs(10_000);
+        assertThat(shop.payOut("a", "p", 0).text("status")).isEqualTo("returned");
+        // As with a long feed, the nodes get to its end only after the promotion.
+        shop.restore(request -> request.target().matches("/v1/settlements.*limit=(?!100$).*") ? Shop.DOWN : null);
+        shop.steps.promote();
+        shop.world.gateway().intercept(_ -> null);
+
+        assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("returned");
+        shop.steps.resume("{}");
+        assertThat(shop.payable("a")).isEqualTo(1000);
+        shop.assertBooksAgree();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Disk;
@@ -12,6 +13,7 @@ import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -132,9 +134,14 @@ final class Shop {
     }
 
     void restore() {
+        restore(_ -> null);
+    }
+
+    /** @param answers in the gateway's place, from when the restored nodes start */
+    void restore(Function<Request, @Nullable Response> answers) {
         world.machines().forEach(Machine::kill);
         world.time().passMs(1000);
-        world.gateway().intercept(_ -> null);
+        world.gateway().intercept(answers);
         world.gateway().setWeather(Weather.INSTANT);
         steps.start(
                 requireNonNull(copy).manifest(),
