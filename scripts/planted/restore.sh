@@ -16,7 +16,7 @@ plant lose-late-fact lost-history backup/LostPayments 'new ReconcileCommand.Take
 plant fail-while-held-up early-resend payments/ResentPayments 'RecoveryStage.isOutwaited(exchange.placement())' true
 plant reuse-lost-id early-resend payments/ResentPayments '.filter(hasTerms)' ''
 plant no-undo-search lost-history checkout/Reinstatement 'if (sign != null || checkout.phase()' 'if (checkout.phase()'
-plant reason-forgotten early-resend checkout/Reinstatement 'reason.name().equalsIgnoreCase(undoing.reason())' false
+plant reason-forgotten early-resend checkout/Reinstatement 'reason.name().equalsIgnoreCase(nameIn(undoing))' false
 plant cancel-while-held restored-legs recovery/Recovery 'if (isLookingUp(id))' 'if (false)'
 plant read-record-early lost-history recovery/DoubtedCheckouts '&& isRecordWhole()' '&& hasAllRows'
 plant late-fact-before-record lost-history reconcile/CheckoutBooks '|| shard.restoration().doubts(checkout, leg)' ''
