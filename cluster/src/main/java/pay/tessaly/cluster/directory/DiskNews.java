@@ -23,8 +23,9 @@ final class DiskNews {
         this.send = send;
     }
 
-    /** Tells the nodes that share a shard with this one, since any of them may lead it. */
+    /** Tells the nodes that share a shard with this one, since any of them may lead it, as may this one. */
     void announceOwn(boolean isShort) {
+        hear(new Gossip.ShortOfDisk(self, isShort));
         if ((isShort || wasShort) && isUnderstood()) {
             Placement placement = reactor.view().newest();
             placement.shards().stream()

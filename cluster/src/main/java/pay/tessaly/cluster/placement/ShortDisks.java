@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** The peers that have lately said that their disks are nearly full, and the shards that can't commit without one. Any thread may use it. */
+/** The nodes that have lately said that their disks are nearly full, and the shards that can't commit without one. Any thread may use it. */
 public final class ShortDisks {
     /** Several announcements long, so that a lost one changes nothing. */
     private static final long FORGET_MS = 3000;

@@ -3,12 +3,14 @@ package pay.tessaly.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -114,6 +116,29 @@ class UnfitHostTest {
         List.of("n3", "n4").forEach(name -> five.machine(name).disk().setNearlyFull(false));
         assertThat(IntStream.range(0, 6).map(number -> submit(five, five.machine("n0"), "d" + number)))
                 .containsOnly(202);
+    }
+
+    @Test
+    void aLedgersLeaderCountsItsOwnShortDisk() {
+        World six = new World(time, Shape.small(time).withNodes(6, 0).withShards(1, 1));
+        six.found();
+        Placement placement = six.placement().orElseThrow();
+        Shard ledger = placement.shard(2);
+        List<Machine> hosts = IntStream.range(0, 3)
+                .mapToObj(each -> six.machine(ledger.node(each)))
+                .sorted(Comparator.comparing(host -> !placement.shard(1).involves(host.name())))
+                .toList();
+        assertThat(hosts.subList(1, 3)).noneMatch(host -> placement.shard(1).involves(host.name()));
+        hosts.getFirst().setWallErrorMs(10_000);
+        time.passMs(15_000);
+        hosts.subList(1, 3).forEach(host -> host.disk().setNearlyFull(true));
+        Machine caller = six.machine(placement.shard(1).node(0));
+
+        assertThat(submit(six, caller, "short")).isEqualTo(429);
+        assertThat(hosts.getFirst().leads(ledger.id())).isFalse();
+
+        hosts.getLast().disk().setNearlyFull(false);
+        assertThat(submit(six, caller, "room")).isEqualTo(202);
     }
 
     @Test
