@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -22,6 +21,7 @@ import pay.tessaly.cli.settlement.Amounts;
 import pay.tessaly.cli.settlement.ClearingPosting;
 import pay.tessaly.cli.settlement.FileCheck;
 import pay.tessaly.cli.settlement.JournalShares;
+import pay.tessaly.cli.settlement.RowBreaks;
 import pay.tessaly.cli.settlement.SettlementFile;
 import pay.tessaly.cli.settlement.Spool;
 import picocli.CommandLine;
@@ -162,27 +162,25 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     JsonNode compare(Spool spool, Remote remote) throws InterruptedException, IOException {
         Progress entries = new Progress("%,d entries read from the journal");
         Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
+        RowBreaks breaks = new RowBreaks(from, before);
+        forEachBreak(remote, breaks::add);
         if (start != null) {
             new JournalShares(remote, null, start).readOn(entry -> {
-                ClearingPosting.forEachIn(entry, from, before, spool::addIfInFile);
-                entries.step();
-            });
-        }
-        Set<String> dueBreaks = new HashSet<>();
-        if (start != null || !before.equals(Instant.MAX)) {
-            forEachBreak(remote, found -> {
-                if (ClearingPosting.isDue(found, from, before)) {
-                    dueBreaks.add(found.path("id").asString());
+                if (!breaks.holds(entry)) {
+                    ClearingPosting.forEachIn(entry, from, before, spool::addIfInFile);
                 }
+                entries.step();
             });
         }
         JournalShares journal = new JournalShares(remote, start, null);
         journal.readOn(entry -> {
-            ClearingPosting.forEachIn(entry, from, before, dueBreaks, spool::add);
+            if (!breaks.holds(entry)) {
+                ClearingPosting.forEachIn(entry, from, before, spool::add);
+            }
             entries.step();
         });
         FileCheck check = new FileCheck();
-        spool.drainInto(check, new Progress("%d%% compared")::reach);
+        spool.drainInto(check, breaks, new Progress("%d%% compared")::reach);
         Consumer<JsonNode> addIfKnown = entry -> {
             ClearingPosting.forEachIn(entry, Instant.MAX, Instant.MAX, check::addPosting);
             entries.step();

@@ -2,7 +2,6 @@ package pay.tessaly.cli.settlement;
 
 import java.time.Instant;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
@@ -53,29 +52,11 @@ public record ClearingPosting(String operation, String owner, String type, Strin
         return owner.startsWith("#");
     }
 
-    /** Whether the break is of a row that the books lacked, and was found in the period. A failure's row is optional. */
-    public static boolean isDue(JsonNode found, Instant from, Instant before) {
-        Instant foundAt = Instant.parse(found.path("found_at").asString());
-        return Set.of("unknown_row", "missing_in_ledger", "duplicate")
-                        .contains(found.path("cause").asString())
-                && !found.has("ledger")
-                && FileCheck.failureNamedBy(found).isEmpty()
-                && !foundAt.isBefore(from)
-                && foundAt.isBefore(before);
-    }
-
-    public static void forEachIn(JsonNode entry, Instant from, Instant before, Consumer<ClearingPosting> each) {
-        forEachIn(entry, from, before, Set.of(), each);
-    }
-
     /**
-     * An entry outside the period isn't due. A break's may be posted long after its row, so those go by when it was found. A
-     * leg's break is posted with its late fact.
-     *
-     * @param dueBreaks the ids of those that are {@link #isDue due}
+     * An entry outside the period isn't due. A break's may be posted long after its row, so with a start none is, and {@link
+     * RowBreaks} goes by when it was found. A leg's break is posted with its late fact.
      */
-    public static void forEachIn(
-            JsonNode entry, Instant from, Instant before, Set<String> dueBreaks, Consumer<ClearingPosting> each) {
+    public static void forEachIn(JsonNode entry, Instant from, Instant before, Consumer<ClearingPosting> each) {
         String operation = entry.path("gateway_operation").asString("");
         if (operation.isEmpty()) {
             return;
@@ -84,8 +65,7 @@ public record ClearingPosting(String operation, String owner, String type, Strin
         boolean mayBeEarlier = entry.has("break")
                 && !entry.path("cause").asString("").endsWith("_refunded")
                 && !from.equals(Instant.MIN);
-        boolean due = (!posted.isBefore(from) && posted.isBefore(before) && !mayBeEarlier)
-                || dueBreaks.contains(entry.path("break").asString(""));
+        boolean due = !posted.isBefore(from) && posted.isBefore(before) && !mayBeEarlier;
         for (JsonNode posting : entry.path("postings")) {
             if (posting.path("account").asString().equals(CLEARING)) {
                 each.accept(new ClearingPosting(

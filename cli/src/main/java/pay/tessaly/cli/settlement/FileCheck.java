@@ -64,10 +64,6 @@ public final class FileCheck {
         /** A fee's or bank transfer's postings outside the period, which may be another gateway's. */
         List<ClearingPosting> outside = List.of();
 
-        /** Its rows of unknown types that no break has explained yet, and the type of its other rows. */
-        List<SettlementFile.Row> unknown = List.of();
-
-        String knownType = "";
         long line;
         String owner = "";
         String reference = "";
@@ -101,30 +97,6 @@ public final class FileCheck {
                         .forEach(each -> add(inLedger, each.currency(), each.net()));
             }
             outside = List.of();
-        }
-
-        /** Gives one of its unknown rows the direction of its resolved break. Its other rows stand. */
-        void explainUnknown(JsonNode found, String direction) {
-            long amount = Math.abs(found.at("/gateway/amount").asLong(0));
-            SettlementFile.Row row = unknown.stream()
-                    .filter(each -> Math.abs(each.net()) == amount)
-                    .findFirst()
-                    .orElse(unknown.getFirst());
-            unknown = unknown.stream().filter(each -> !each.equals(row)).toList();
-            add(inFile, row.currency(), directed(row.net(), direction) - row.net());
-            if (rows == 1 && !isDue && !ledgerType.isEmpty()) {
-                // The operation whose id it has is of another period.
-                inLedger.clear();
-                found.path("surplus")
-                        .forEach(posted -> add(
-                                inLedger,
-                                posted.path("currency").asString(),
-                                posted.path("amount").asLong()));
-            }
-            if (unknown.isEmpty()) {
-                fileType = knownType.isEmpty() ? fileType : knownType;
-                ledgerType = knownType.isEmpty() ? fileType : ledgerType;
-            }
         }
 
         boolean differ() {
@@ -162,12 +134,20 @@ public final class FileCheck {
         sides.owner = owner;
         sides.reference = row.reference();
         sides.fileType = row.type();
-        if (SettlementFile.isKnown(row.type())) {
-            sides.knownType = row.type();
-        } else {
-            sides.unknown =
-                    Stream.concat(sides.unknown.stream(), Stream.of(row)).toList();
+    }
+
+    /** A break's postings, and its row unless the file lacks that. They count for nothing else that has their id. */
+    void addApart(String operation, String breakId, SettlementFile.@Nullable Row row, List<ClearingPosting> postings) {
+        Sides sides = new Sides(operation);
+        postings.forEach(each -> add(sides.inLedger, each.currency(), each.net()));
+        if (row != null) {
+            add(sides.inFile, row.currency(), row.net());
+            sides.rows = 1;
+            sides.line = row.line();
+            sides.fileType = row.type();
+            sides.ledgerType = row.type();
         }
+        byOperation.put(operation + "\n\n" + breakId, sides);
     }
 
     private static String ownerOf(SettlementFile.Row row) {
@@ -255,16 +235,15 @@ public final class FileCheck {
         return net;
     }
 
-    /** Whether something isn't accounted for. A break's entries don't show the type of its row, nor that it moved nothing. */
+    /** Whether something isn't accounted for. A break's entries don't show the type of its row. */
     public boolean needsBreaks() {
         return !failures.isEmpty() || byOperation.values().stream().anyMatch(Sides::differ);
     }
 
     public void addBreak(JsonNode found) {
         String operation = found.path("gateway_operation").asString();
-        String type = found.path("type").asString();
         Sides sides = byOperation.get(keyOf(operation, ClearingPosting.ownerIn(found)));
-        String failure = failureIn(found, sides);
+        String failure = failureIn(found);
         if (!failure.isEmpty()) {
             takeFailuresRow(operation, failure, found.path("gateway"));
             if (sides != null) {
@@ -276,26 +255,13 @@ public final class FileCheck {
             }
             return;
         }
-        if (sides == null || !sides.differ() || !found.has("gateway")) {
-            return;
-        }
-        String direction = found.path("direction").asString("");
-        if (!direction.isEmpty() && !sides.unknown.isEmpty()) {
-            sides.explainUnknown(found, direction);
-        } else if (!direction.isEmpty()) {
-            // The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came
-            // back has.
-            sides.inFile.replaceAll((_, written) -> directed(written, direction));
-            sides.inFile.values().removeIf(net -> net == 0);
-            sides.ledgerType = sides.fileType;
-        } else if (sides.isRetyped()
+        if (sides != null
+                && found.has("gateway")
+                && !found.has("direction")
+                && sides.isRetyped()
                 && (sides.ledgerType.isEmpty() || found.path("cause").asString().equals("wrong_type"))) {
-            sides.ledgerType = type;
+            sides.ledgerType = found.path("type").asString();
         }
-    }
-
-    private static long directed(long written, String direction) {
-        return direction.equals("none") ? 0 : direction.equals("in") ? Math.abs(written) : -Math.abs(written);
     }
 
     /** The type of a break's row if that is a failure's, even though the feed didn't understand the row. Otherwise it is empty. */
@@ -305,26 +271,16 @@ public final class FileCheck {
         return SettlementFile.isFailure(type) ? type : detail.lookingAt() ? detail.group(1) : "";
     }
 
-    /**
-     * The type of the failure whose row the break is, or empty. An excess is part of its late fact, and has no reference. A
-     * failure's row that lacks its operation's reference is an unknown one.
-     */
-    private String failureIn(JsonNode found, @Nullable Sides sides) {
-        String type = found.path("type").asString();
-        if (found.has("direction") && !failureNamedBy(found).isEmpty()) {
-            return failureNamedBy(found);
-        }
-        if (found.has("direction")
-                && sides != null
-                && sides.unknown.isEmpty()
-                && SettlementFile.isKnown(sides.fileType)) {
-            return failures.getOrDefault(sides.operation, List.of()).stream()
-                    .map(SettlementFile.Row::type)
-                    .findFirst()
-                    .orElse("");
-        }
-        boolean isExcess = found.has("seller") && !found.has("reference");
-        return SettlementFile.isFailure(type) && !isExcess ? type : "";
+    /** The type of the failure whose row the break is, or empty. An unknown row counts once it is resolved. */
+    private static String failureIn(JsonNode found) {
+        boolean counts = found.has("direction")
+                || (SettlementFile.isFailure(found.path("type").asString()) && !isExcess(found));
+        return counts ? failureNamedBy(found) : "";
+    }
+
+    /** An excess is part of its late fact, and has no reference. */
+    static boolean isExcess(JsonNode found) {
+        return found.has("seller") && !found.has("reference");
     }
 
     private static void add(Map<String, Long> side, String currency, long amount) {

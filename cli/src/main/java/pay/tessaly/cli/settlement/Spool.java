@@ -87,25 +87,32 @@ public final class Spool implements Closeable {
     }
 
     /** @param progress gets the percentage that is done */
-    public void drainInto(FileCheck check, IntConsumer progress) throws IOException {
+    public void drainInto(FileCheck check, RowBreaks breaks, IntConsumer progress) throws IOException {
         for (int each = 0; each < partitions.size(); each++) {
             partitions.get(each).writeInt(END);
             partitions.get(each).close();
             try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(pathOf(each))))) {
                 for (int size = in.readInt(); size != END; size = in.readInt()) {
-                    load(new Decoder(in.readNBytes(size)), check);
+                    load(new Decoder(in.readNBytes(size)), check, breaks);
                 }
             }
             check.forgetThoseThatAgree();
             progress.accept(100 * (each + 1) / partitions.size());
         }
+        breaks.releaseInto(check);
     }
 
-    private static void load(Decoder in, FileCheck check) {
+    private static void load(Decoder in, FileCheck check, RowBreaks breaks) {
         if (in.flag()) {
-            check.addRow(new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number()));
+            var row = new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number());
+            if (!breaks.holds(row)) {
+                check.addRow(row);
+            }
         } else {
-            check.addPosting(new ClearingPosting(in.text(), in.text(), in.text(), in.text(), in.number(), in.flag()));
+            var posting = new ClearingPosting(in.text(), in.text(), in.text(), in.text(), in.number(), in.flag());
+            if (!breaks.holds(posting)) {
+                check.addPosting(posting);
+            }
         }
     }
 

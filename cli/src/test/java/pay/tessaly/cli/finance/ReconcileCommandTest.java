@@ -57,9 +57,10 @@ class ReconcileCommandTest {
         String entry = """
                 {"kind": "break_shortfall", "gateway_operation": "op", "posted_at": "2027-04-02T12:00:00Z", "currency": "USD",
                  "break": "b1-1", "cause": "%s", "postings": [{"account": "gateway:clearing", "debit": 0, "credit": 100}]}""".formatted(cause);
-        String found = """
-                {"id": "b1-1", "cause": "%s", "type": "%s", "detail": "%s", "found_at": "%sT12:00:00Z", "gateway_operation": "op",
-                 "gateway": {"currency": "USD", "amount": 100}}""".formatted(cause, type, detail, foundOn);
+        String found =
+                """
+                {"id": "b1-1", "cause": "%s", "type": "%s", "detail": "%s", "found_at": "%sT12:00:00Z", "gateway_operation": "op", %s
+                 "gateway": {"currency": "USD", "amount": 100}}""".formatted(cause, type, detail, foundOn, type.equals("unknown") ? "\"direction\": \"out\"," : "");
         try (StubNode node = new StubNode(exchange -> {
                     String query = exchange.getRequestURI().getQuery();
                     boolean hasEntry = List.of(query.split("&", -1)).contains("part=0")

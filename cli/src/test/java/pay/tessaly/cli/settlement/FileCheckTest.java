@@ -41,16 +41,6 @@ class FileCheckTest {
     }
 
     @Test
-    void aFeeThatCameBackAgreesWithItsResolvedBreak() {
-        row("fee", -5);
-        entry("break_surplus", 5);
-
-        check.addBreak(json("{'gateway_operation': 'op', 'type': 'unknown', 'gateway': {}, 'direction': 'in'}"));
-
-        assertThat(causes()).isEmpty();
-    }
-
-    @Test
     void anOperationThatFailedLateStillHasItsRow() {
         row("capture", 5);
         entry("sale", 5);
@@ -148,21 +138,6 @@ class FileCheckTest {
         assertThat(causes()).isEmpty();
     }
 
-    @Test
-    void aFailuresRowMayBeAnUnknownOneThatIsResolved() {
-        row("capture", 5);
-        row("capture_failure", -5);
-        entry("sale", 5);
-        entry("break_shortfall", -5);
-
-        check.addBreak(json("""
-                {'gateway_operation': 'op', 'type': 'unknown', 'cause': 'unknown_row', 'direction': 'out',
-                 'gateway': {'currency': 'USD', 'amount': 5}, 'surplus': [{'currency': 'USD', 'amount': -5}]}
-                """));
-
-        assertThat(causes()).isEmpty();
-    }
-
     @ParameterizedTest
     @CsvSource({"0, ''", "1, wrong_amount wrong_amount"})
     void twoGatewaysOperationsWithOneIdAreComparedApart(long error, String causes) {
@@ -201,44 +176,6 @@ class FileCheckTest {
         assertThat(causes()).isEqualTo(cause);
     }
 
-    @Test
-    void anUnknownRowDiffersUntilItsBreakIsResolved() {
-        row("reserve_hold", 5);
-        assertThat(causes()).isEqualTo("unknown_row");
-
-        entry("break_shortfall", -5);
-        check.addBreak(json("{'gateway_operation': 'op', 'type': 'unknown', 'gateway': {}, 'direction': 'out'}"));
-
-        assertThat(causes()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "true, out, 5, ''",
-        "true, none, 5, ''",
-        "false, out, 5, ''",
-        "false, none, 5, ''",
-        "true, out, 4, missing_in_ledger"
-    })
-    void itMayHaveTheIdOfAnOperation(boolean isSoldInPeriod, String direction, long sold, String cause) {
-        if (isSoldInPeriod) {
-            row("capture", sold);
-        }
-        row("capture_undone", 5);
-        entry("sale", 5, "c", isSoldInPeriod ? Instant.MIN : Instant.MAX);
-        boolean moved = direction.equals("out");
-        if (moved) {
-            entry("break_shortfall", -5);
-        }
-
-        check.addBreak(json("""
-                {'gateway_operation': 'op', 'type': 'unknown', 'direction': '%s', 'gateway': {'currency': 'USD', 'amount': 5},
-                 'surplus': [%s]}
-                """.formatted(direction, moved ? "{'currency': 'USD', 'amount': -5}" : "")));
-
-        assertThat(causes()).isEqualTo(cause);
-    }
-
     @ParameterizedTest
     @CsvSource({"true, false", "false, true"})
     void aFileMayHaveOnlyOneOfAnOperationAndItsResolvedFailure(boolean hasCapture, boolean hasFailure) {
@@ -269,7 +206,7 @@ class FileCheckTest {
             for (int each = operations; each > 0; each--) {
                 spool.add(new ClearingPosting("op" + each, "", "capture", "USD", 5, true));
             }
-            spool.drainInto(check, _ -> {});
+            spool.drainInto(check, new RowBreaks(Instant.MIN, Instant.MAX), _ -> {});
         }
         assertThat(causes()).isEqualTo("missing_in_ledger wrong_amount missing_at_gateway");
         assertThat(check.totals())

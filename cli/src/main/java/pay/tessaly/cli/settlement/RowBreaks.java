@@ -1,0 +1,154 @@
+package pay.tessaly.cli.settlement;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import pay.tessaly.cli.settlement.SettlementFile.Row;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The breaks that each stand for one row which the books lacked. Such a row may share its id with an operation and with
+ * other breaks, of any period. So each break is paired with one row of the file, and is compared with that alone.
+ */
+public final class RowBreaks {
+    private static final Set<String> CAUSES = Set.of("unknown_row", "missing_in_ledger", "duplicate");
+
+    /**
+     * @param direction of an unknown row's money, otherwise empty
+     * @param due whether it was found in the period, so that the file must have its row
+     */
+    private record Found(
+            String id,
+            String type,
+            String currency,
+            long amount,
+            String direction,
+            boolean due,
+            List<ClearingPosting> postings) {
+        boolean hasAmountOf(Row row) {
+            return row.currency().equals(currency) && Math.abs(row.net()) == amount;
+        }
+
+        /** The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came back has. */
+        boolean fits(Row row) {
+            return direction.isEmpty()
+                    ? row.type().equals(type) && hasAmountOf(row)
+                    : hasAmountOf(row) || (due && !SettlementFile.isKnown(row.type()));
+        }
+
+        Row directed(Row row) {
+            long net = switch (direction) {
+                case "in" -> Math.abs(row.net());
+                case "out" -> -Math.abs(row.net());
+                case "none" -> 0;
+                default -> row.net();
+            };
+            return new Row(row.line(), row.id(), row.type(), row.reference(), row.currency(), net);
+        }
+    }
+
+    /** All that has one id. The postings are those of none of its breaks. */
+    private record Operation(List<Found> breaks, List<Row> rows, List<ClearingPosting> postings) {
+        /** A break of another period leaves the operation its own row. */
+        boolean canSpare(Row row) {
+            return !SettlementFile.isKnown(row.type())
+                    || postings.stream().noneMatch(each -> Long.signum(each.net()) == Long.signum(row.net()))
+                    || rows.stream()
+                            .anyMatch(other -> other != row && other.type().equals(row.type()));
+        }
+
+        Optional<Row> takeRowOf(Found found) {
+            Optional<Row> own = rows.reversed().stream()
+                    .filter(row -> found.fits(row) && (found.due || canSpare(row)))
+                    .min(Comparator.comparing((Row row) -> SettlementFile.isKnown(row.type()))
+                            .thenComparing(row -> !SettlementFile.isFailure(row.type()))
+                            .thenComparing(row -> !found.hasAmountOf(row)));
+            own.ifPresent(rows::remove);
+            return own;
+        }
+    }
+
+    private final Instant from;
+    private final Instant before;
+    private final Map<String, Found> byId = new HashMap<>();
+    private final Map<String, Operation> byOperation = new LinkedHashMap<>();
+
+    public RowBreaks(Instant from, Instant before) {
+        this.from = from;
+        this.before = before;
+    }
+
+    /** Call it for every break, before any entry. A failure's row is optional, and an unknown one differs until it is resolved. */
+    public void add(JsonNode view) {
+        String id = view.path("id").asString();
+        String cause = view.path("cause").asString();
+        String direction = view.path("direction").asString("");
+        if (!CAUSES.contains(cause)
+                || view.has("ledger")
+                || view.path("resolution").asString("").equals("matched")
+                || (cause.equals("unknown_row") && direction.isEmpty())
+                || FileCheck.isExcess(view)
+                || !FileCheck.failureNamedBy(view).isEmpty()
+                || byId.containsKey(id)) {
+            return;
+        }
+        Instant foundAt = Instant.parse(view.path("found_at").asString());
+        Found found = new Found(
+                id,
+                view.path("type").asString(),
+                view.at("/gateway/currency").asString(""),
+                Math.abs(view.at("/gateway/amount").asLong(0)),
+                direction,
+                !foundAt.isBefore(from) && foundAt.isBefore(before),
+                new ArrayList<>(1));
+        byId.put(id, found);
+        byOperation
+                .computeIfAbsent(
+                        view.path("gateway_operation").asString(),
+                        _ -> new Operation(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0)))
+                .breaks
+                .add(found);
+    }
+
+    /** Keeps the entry if it is one of these breaks', and says so. */
+    public boolean holds(JsonNode entry) {
+        Found found = byId.get(entry.path("break").asString(""));
+        if (found != null) {
+            ClearingPosting.forEachIn(entry, from, before, found.postings::add);
+        }
+        return found != null;
+    }
+
+    boolean holds(Row row) {
+        Operation operation = byOperation.get(row.id());
+        return operation != null && operation.rows.add(row);
+    }
+
+    boolean holds(ClearingPosting posting) {
+        Operation operation = byOperation.get(posting.operation());
+        return operation != null && operation.postings.add(posting);
+    }
+
+    /** Those of the period choose their rows first. What is left of an operation is compared as any other is. */
+    void releaseInto(FileCheck check) {
+        byOperation.forEach((id, operation) -> {
+            operation.breaks.sort(Comparator.comparing((Found found) -> !found.due)
+                    .thenComparing(found -> operation.rows.stream().noneMatch(found::hasAmountOf)));
+            for (Found found : operation.breaks) {
+                Optional<Row> row = operation.takeRowOf(found).map(found::directed);
+                if (found.due || row.isPresent()) {
+                    check.addApart(id, found.id, row.orElse(null), found.postings);
+                }
+            }
+            operation.rows.forEach(check::addRow);
+            operation.postings.forEach(check::addPosting);
+        });
+        byOperation.clear();
+    }
+}
