@@ -48,7 +48,7 @@ final class Routes {
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
         routes.add(callbackSecrets.route());
-        routes.addAll(FullRefundCall.ROUTES);
+        routes.addAll(FullRefundCall.routes(resent));
         routes.addAll(SearchRoutes.ALL);
         routes.addAll(KeyRoutes.ALL);
         routes.addAll(IntakeRoutes.ALL);

@@ -26,10 +26,6 @@ import pay.tessaly.money.checkout.RefundNote;
 public final class FullRefundCall {
     private static final String PATH = "/v1/checkouts/{checkout}/full-refunds/{id}";
 
-    public static final List<Route> ROUTES = List.of(
-            new Route("PUT", PATH, Route.Access.CHECKOUT, exchange -> new FullRefundCall(exchange).write()),
-            new Route("GET", PATH, Route.Access.READ, exchange -> new FullRefundCall(exchange).read()));
-
     private final Exchange exchange;
     private final String checkout;
     private final String id;
@@ -44,11 +40,17 @@ public final class FullRefundCall {
         exchange.requireLevel(FeatureLevel.V0_3);
     }
 
+    public static List<Route> routes(ResentPayments resent) {
+        return List.of(
+                new Route("PUT", PATH, Route.Access.CHECKOUT, exchange -> new FullRefundCall(exchange).write(resent)),
+                new Route("GET", PATH, Route.Access.READ, exchange -> new FullRefundCall(exchange).read()));
+    }
+
     private Shard shard() {
         return exchange.placement().owner(ShardKinds.CHECKOUT, checkout);
     }
 
-    private void write() {
+    private void write(ResentPayments resent) {
         if (id.length() > FullRefund.MAX_ID_CHARS) {
             throw Problem.invalid("id", "must be at most " + FullRefund.MAX_ID_CHARS + " characters");
         }
@@ -60,8 +62,11 @@ public final class FullRefundCall {
                         () -> Notes.requireNoCardNumber(note),
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
-                        () -> exchange.write(
-                                shard(), new CheckoutCommand.RefundAll(checkout, id, seller, note), this::onSaved));
+                        () -> resent.write(
+                                exchange,
+                                shard(),
+                                new CheckoutCommand.RefundAll(checkout, id, seller, note),
+                                this::onSaved));
     }
 
     private void read() {

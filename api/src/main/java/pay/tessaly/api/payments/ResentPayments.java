@@ -1,13 +1,16 @@
 package pay.tessaly.api.payments;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -16,7 +19,9 @@ import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.Trace;
@@ -81,6 +86,53 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 () -> search(exchange, ref, shown -> hasTermsOf(transfer, shown), ifUntraced, ifShown));
     }
 
+    /** Like {@link Exchange#write}. What remains may have grown since, so its trace is that of its parts. */
+    public void write(Exchange exchange, Shard shard, CheckoutCommand.RefundAll all, Consumer<Decoder> then) {
+        Runnable asNew = () -> exchange.write(shard, all, then);
+        ifUnknown(exchange, shard, FullRefund.key(all.checkout(), all.id()), asNew, () -> {
+            exchange.requireLevel(FeatureLevel.V0_4);
+            exchange.read(shard, new Query.Find(all.checkout(), Query.Until.KNOWN, 0), saved -> {
+                Order order = Checkout.read(all.checkout(), saved).order();
+                List<Command> bookings = new ArrayList<>();
+                Fanout.forEach(
+                        FullRefund.partIds(all, order).entrySet(),
+                        (part, done) -> findPart(exchange, all, part.getKey(), part.getValue(), bookings::add, done),
+                        () -> bookParts(exchange, shard, bookings, asNew));
+            });
+        });
+    }
+
+    private void findPart(
+            Exchange exchange,
+            CheckoutCommand.RefundAll all,
+            String seller,
+            String id,
+            Consumer<Command> ifShown,
+            Runnable done) {
+        searchAll(exchange, new OperationRef(OperationRef.Kind.REFUND, all.checkout(), id, 1), found -> {
+            found.stream()
+                    .max(GatewayOperation.FURTHEST_LAST)
+                    .map(shown -> booking(
+                            new CheckoutCommand.AskRefund(all.checkout(), id, seller, shown.amount(), all.note()),
+                            shown))
+                    .ifPresent(ifShown);
+            done.run();
+        });
+    }
+
+    /** A part that finds no room was declined, and other refunds have taken its place. */
+    private void bookParts(Exchange exchange, Shard shard, List<Command> bookings, Runnable then) {
+        if (bookings.isEmpty()) {
+            refuseUnlessResumed(exchange, RecoveryStage.of(exchange.placement()));
+        }
+        Fanout.forEach(
+                bookings,
+                (booking, done) -> writeUnlessItFails(exchange, shard, booking, _ -> done.run(), () -> {
+                    throw Problem.of(Verdict.ID_REUSED);
+                }),
+                then);
+    }
+
     private static boolean hasTermsOf(Transfer transfer, GatewayOperation shown) {
         return transfer instanceof LedgerCommand.PayOut payout
                 ? shown.isFor(payout.amount(), payout.currency())
@@ -132,7 +184,6 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         return Exchange.body(answer).choice(Verdict.ALL);
     }
 
-    /** Until the resume, a request with no trace is refused for good, or a client's retries would make it afterwards. */
     private void search(
             Exchange exchange,
             OperationRef ref,
@@ -140,29 +191,44 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
             Runnable ifNew,
             Consumer<GatewayOperation> ifShown) {
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
+        searchAll(exchange, ref, found -> {
+            if (found.isEmpty()) {
+                refuseUnlessResumed(exchange, stage);
+                ifNew.run();
+            } else {
+                ifShown.accept(found.stream()
+                        .filter(hasTerms)
+                        .max(GatewayOperation.FURTHEST_LAST)
+                        .orElseThrow(() -> Problem.of(Verdict.ID_REUSED)));
+            }
+        });
+    }
+
+    /** Until the resume, a request with no trace is refused for good, or a client's retries would make it afterwards. */
+    private void refuseUnlessResumed(Exchange exchange, RecoveryStage stage) {
+        if (!stage.hasResumed()) {
+            throw Problem.of(Verdict.ofUntraced(
+                    gateways.apply(exchange.reactor()).profile().promisesBounds()));
+        }
+    }
+
+    /** @param then gets none only if nothing of the lost cluster's can turn up later */
+    private void searchAll(Exchange exchange, OperationRef ref, Consumer<List<GatewayOperation>> then) {
+        RecoveryStage stage = RecoveryStage.of(exchange.placement());
         if (stage == RecoveryStage.STANDBY) {
             throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
-        Gateway gateway = gateways.apply(exchange.reactor());
         searchUntilAnswered(
                 exchange,
                 ref,
                 stage.hasResumed() ? 1 : SEARCHES_BEFORE_RESUME,
                 (GatewayResult gatewayResult, List<GatewayOperation> found) -> exchange.run(() -> {
-                    if (!found.isEmpty()) {
-                        ifShown.accept(found.stream()
-                                .filter(hasTerms)
-                                .max(GatewayOperation.FURTHEST_LAST)
-                                .orElseThrow(() -> Problem.of(Verdict.ID_REUSED)));
-                    } else if (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND) {
+                    if (found.isEmpty() && (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND)) {
                         throw Problem.unavailable(
                                 "the cluster was restored, and can't yet tell whether this was made before");
-                    } else if (stage.hasResumed()) {
-                        ifNew.run();
-                    } else {
-                        throw Problem.of(Verdict.ofUntraced(gateway.profile().promisesBounds()));
                     }
+                    then.accept(found);
                 }));
     }
 

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -185,7 +186,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             return null;
         }
         if (RecoveryStage.of(context.reactor().view().placement()) != RecoveryStage.LIVE) {
-            return Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
+            return startsNoPart(asked)
+                    ? null
+                    : Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
         }
         if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 && checkout.order().legs().stream()
@@ -200,6 +203,14 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
                 ? checkout.order().legCount()
                 : 1;
         return paused != null ? paused : admission.refunds(asked.checkout(), legs);
+    }
+
+    /** One that has a part already is only put on record, or refused. */
+    private boolean startsNoPart(CheckoutCommand.RefundAll asked) {
+        return orchestrator.level().atLeast(FeatureLevel.V0_4)
+                && orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && FullRefund.partIds(asked, checkout.order()).values().stream()
+                        .anyMatch(id -> orchestrator.find(Saga.key(asked.checkout(), id)) != null);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */

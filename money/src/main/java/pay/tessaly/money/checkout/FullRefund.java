@@ -1,6 +1,8 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -32,6 +34,19 @@ public record FullRefund(String seller, long createdAtMs, RefundNote note, List<
     /** No id contains a star, so it is no key of a {@link Refundable} leg. */
     public static String key(String checkout, String id) {
         return checkout + "#*" + id;
+    }
+
+    /** The ids that its parts would have, by seller. They are numbered in that order, since an order that is sent again may list its legs otherwise. */
+    public static SortedMap<String, String> partIds(CheckoutCommand.RefundAll asked, Order order) {
+        List<String> sellers =
+                order.legs().stream().map(Order.Leg::seller).sorted().toList();
+        SortedMap<String, String> ids = new TreeMap<>();
+        for (String seller : sellers) {
+            if (asked.seller().isEmpty() || asked.seller().equals(seller)) {
+                ids.put(seller, asked.id() + ".all-" + (sellers.indexOf(seller) + 1));
+            }
+        }
+        return ids;
     }
 
     static boolean isKey(String key) {

@@ -69,7 +69,7 @@ record Refunds(
         if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
             return Verdict.NOT_COMPLETED;
         }
-        if (parts.stream().anyMatch(part -> isAnothersRefund(part, checkout, context.level()))) {
+        if (isAnothersRefund(parts, checkout, context.level())) {
             return Verdict.ID_REUSED;
         }
         List<String> ids = new ArrayList<>();
@@ -90,28 +90,29 @@ record Refunds(
     private record Part(
             String key, int leg, String seller, @Nullable Refund made) {}
 
-    /** Whether a client has used the part's id for something else. A true part left nothing of its leg. */
-    private boolean isAnothersRefund(Part part, Checkout checkout, FeatureLevel level) {
-        return part.made != null
-                && (!part.made.seller().equals(part.seller)
-                        || (level.atLeast(FeatureLevel.V0_4) && left(part, checkout, level) > 0));
+    /**
+     * Whether a part exists that isn't of a refund of all that remains now. A client has used its id for something else, or
+     * it was made before a restore, when less remained. Its full refund's amounts were fixed then.
+     */
+    private boolean isAnothersRefund(List<Part> parts, Checkout checkout, FeatureLevel level) {
+        return parts.stream()
+                        .anyMatch(
+                                part -> part.made != null && !part.made.seller().equals(part.seller))
+                || (level.atLeast(FeatureLevel.V0_4)
+                        && parts.stream().anyMatch(part -> part.made != null)
+                        && parts.stream().anyMatch(part -> left(part, checkout, level) > 0));
     }
 
     private long left(Part part, Checkout checkout, FeatureLevel level) {
         return checkout.isSold(part.leg, level) ? refundable.left(checkout.key(), checkout.sold(part.leg)) : 0;
     }
 
-    /** Parts are numbered by their sellers' ids, since an order that is sent again may list its legs otherwise. */
     private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout) {
-        List<String> sellers =
-                checkout.order().legs().stream().map(Order.Leg::seller).sorted().toList();
         List<Part> parts = new ArrayList<>();
-        for (String seller : sellers) {
-            if (asked.seller().isEmpty() || asked.seller().equals(seller)) {
-                String key = Saga.key(asked.checkout(), asked.id() + ".all-" + (sellers.indexOf(seller) + 1));
-                parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key)));
-            }
-        }
+        FullRefund.partIds(asked, checkout.order()).forEach((seller, id) -> {
+            String key = Saga.key(asked.checkout(), id);
+            parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key)));
+        });
         return parts;
     }
 

@@ -1,0 +1,109 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
+
+/** A refund of all that remains, from after the backup, which its client sends again until it has an answer. */
+class ResentFullRefundTest {
+    private static final String PATH = "/v1/checkouts/c/full-refunds/f?wait=5";
+    private static final String BODY = "{\"refund_reason\": \"lost\"}";
+
+    private final Shop shop = new Shop();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void comesBackWithItsParts(boolean arePending) {
+        shop.sell("c", "b", "a");
+        shop.backUp();
+        shop.refund("c", "a", 100);
+        if (arePending) {
+            shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        }
+        refundAll();
+        shop.restoreAndPromote();
+        shop.refund("c", "a", 100);
+
+        Reply again = refundAll();
+        assertThat(again.text("status") + ' ' + again.number("amount"))
+                .isEqualTo((arePending ? "pending" : "succeeded") + " 1900");
+        assertThat(again.body().findValuesAsString("refund_reason")).containsExactly("lost", "lost", "lost");
+        finish();
+        assertThat(refundAll().number("amount")).isEqualTo(1900);
+        assertThat(refunded()).containsExactlyInAnyOrder(100L, 900L, 1000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoLegThatWasCapturedLater(boolean isFinished) {
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.backUp();
+        shop.post("c/legs/a/capture");
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
+        shop.post("c/legs/b/capture");
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        if (isFinished) {
+            finish();
+        }
+
+        assertThat(refundAll().text("code")).isEqualTo("id_reused");
+        assertThat(shop.call("GET", "/v1/checkouts/c/refunds/f.all-1?wait=5", "")
+                        .text("status"))
+                .isEqualTo("succeeded");
+        assertThat(refunded()).containsExactly(1000L);
+    }
+
+    @Test
+    void oneThatWasRefusedIsNotMade() {
+        shop.order("c", Shop.MANUAL, "a");
+        shop.backUp();
+        assertThat(refundAll().text("code")).isEqualTo("checkout_not_completed");
+        shop.post("c/capture");
+        shop.restoreAndPromote();
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().insist("PUT", PATH, BODY, replies::add);
+        shop.steps.await("can_resume");
+        shop.world.time().passMs(5000);
+        finish();
+
+        assertThat(replies).map(reply -> reply.text("code")).containsExactly("never_made");
+        assertThat(refunded()).isEmpty();
+    }
+
+    @Test
+    void oneThatWasDeclinedFailsAgain() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
+        assertThat(refundAll().text("status")).isEqualTo("failed");
+        shop.restoreAndPromote();
+
+        assertThat(refundAll().text("status")).isEqualTo("failed");
+        assertThat(refunded()).isEmpty();
+    }
+
+    private Reply refundAll() {
+        return shop.call("PUT", PATH, BODY);
+    }
+
+    private void finish() {
+        shop.steps.resume("{}");
+        assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+        shop.world.time().passMs(10_000);
+    }
+
+    private List<Long> refunded() {
+        return shop.made(OperationType.REFUND).stream()
+                .map(OperationRecord::amount)
+                .toList();
+    }
+}
