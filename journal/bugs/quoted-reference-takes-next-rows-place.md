@@ -8,6 +8,6 @@
 
 **Fix.** The record becomes one `unknown_row`, and no row comes from inside it. The next read shows whether row 12 exists.
 
-**Cost.** That one row needs an operator, though it is valid.
+**Cost.** That one row needed an operator, though it was valid, until [the gateway was asked where it ends](quote-after-line-break-stops-the-feed.md).
 
 **Test.** `FeedReadingTest.noRowComesFromInsideTheLastRowsQuotedReference`.

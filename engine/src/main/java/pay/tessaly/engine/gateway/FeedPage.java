@@ -1,18 +1,14 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.StringArrayHandler;
-import java.io.ByteArrayInputStream;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,118 +17,209 @@ import pay.tessaly.engine.gateway.Settlements.Row;
 
 /**
  * The rows of one page of the feed. A page that is cut short or shifted is refused, since it would pass for proof of a
- * break. A row with a stray comma or quote is not, since it would be the same at every try.
+ * break. A row with a stray comma, quote or line break is not, since it would be the same at every try.
+ *
+ * <p>A cell's text can look like anything, so the page alone doesn't always show where a row ends. That is never guessed: the
+ * gateway is asked for a page of that row alone.
  */
 final class FeedPage implements Iterator<Row> {
     private static final List<String> COLUMNS =
             List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
+    private static final int CURRENCY = COLUMNS.indexOf("currency");
     private static final int MAX_REFERENCE_CHARS = 200;
     private static final Pattern OWN_REFERENCE =
             Pattern.compile("[0-9a-z-]{1,32}:[a-z]:[\\w.-]{1,64}:[\\w.-]{0,64}:[0-9]{1,9}");
     private static final Pattern AMOUNT = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
-    private static final Pattern ROW_START = Pattern.compile("\"?([0-9]{1,18})\"?,");
+    private static final Pattern ROW_START = Pattern.compile("\"?([0-9]{1,18})\"?(?![^,\r\n])");
+    private static final long NO_NUMBER = -1;
 
-    private final byte[] csv;
+    private final String text;
+    private final Matcher rowStart;
     private final long lastAskedSeq;
-    private Iterator<String[]> records;
+    private final int columns;
 
-    /** Lines that have been looked at, and not yet taken. */
-    private final Deque<String[]> ahead = new ArrayDeque<>();
+    /** Where the lines are that start with each number, whether they are rows or the rest of a cell. */
+    private final Map<Long, List<Integer>> linesByNumber = new HashMap<>();
 
+    /** The cells of the rows that are cut off the text, and not yet taken. */
+    private final ArrayDeque<List<String>> rows = new ArrayDeque<>();
+
+    /** The row that is cut next, and where it starts. */
     private long seq;
-    private int columns;
+
+    private int start;
+    private String fault = "";
 
     FeedPage(byte[] csv, long afterSeq, int limit) {
-        this.csv = csv;
-        records = recordsOf(csv);
-        seq = afterSeq;
+        boolean isWide = csv.length > 1 && (csv[0] & 0xFE) == 0xFE && (csv[1] & 0xFE) == 0xFE;
+        text = new String(csv, isWide ? UTF_16 : UTF_8);
+        rowStart = ROW_START.matcher(text);
+        seq = afterSeq + 1;
         lastAskedSeq = afterSeq + limit;
+        FeedRecord header = FeedRecord.at(text, pastLineBreaks(text.startsWith("\uFEFF") ? 1 : 0));
+        columns = header.cells().size();
+        start = pastLineBreaks(header.end());
+        if (!header.cells().subList(0, Math.min(columns, COLUMNS.size())).equals(COLUMNS)) {
+            fault = "the header doesn't start with " + String.join(",", COLUMNS);
+        }
+        for (int line = start; line < text.length(); line = lineAfter(line)) {
+            linesByNumber
+                    .computeIfAbsent(numberAt(line), _ -> new ArrayList<>(1))
+                    .add(line);
+        }
     }
 
     /**
-     * The seq of the last row, if the page ends in a line that is no whole row, and otherwise 0. That may be the rest of its last cell, or
-     * an error in place of further rows.
+     * Cuts rows off for as long as their ends are sure. The rows can be taken once it returns 0.
+     *
+     * @return the seq of the row that {@link #cutAs} needs, or 0
      */
-    static long seqBeforeLooseEnd(byte[] csv, long afterSeq) {
-        long seq = afterSeq;
-        long seqBeforeLine = afterSeq;
-        boolean isLoose = false;
-        for (String line : new String(csv, UTF_8).lines().toList()) {
-            Matcher row = ROW_START.matcher(line);
-            boolean hasNextSeq = row.lookingAt() && Long.parseLong(row.group(1)) == seq + 1;
-            isLoose = !hasNextSeq || !hasAmount(line.split(",", -1));
-            seqBeforeLine = seq;
-            seq += hasNextSeq ? 1 : 0;
+    long cut() {
+        while (fault.isEmpty() && start < text.length()) {
+            if (numberAt(start) != seq) {
+                fault = "row " + seq + ": its seq is out of order";
+                break;
+            }
+            FeedRecord record = FeedRecord.at(text, start);
+            int end = sureEnd(record);
+            if (end < 0) {
+                return seq;
+            }
+            add(pastLineBreaks(record.end()) == end ? record : FeedRecord.whole(textUpTo(end)), end);
         }
-        return isLoose ? seqBeforeLine : 0;
+        return 0;
     }
 
-    /** Whether it is a header and nothing else. */
-    static boolean isEmpty(byte[] csv) {
-        try {
-            return !new FeedPage(csv, 0, 1).hasNext();
-        } catch (MalformedException _) {
+    /** Where the next row starts or the page ends, if the page leaves no doubt. Otherwise it is negative. */
+    private int sureEnd(FeedRecord record) {
+        int afterRecord = pastLineBreaks(record.end());
+        if (seq >= lastAskedSeq) {
+            // An adapter may give more rows than it was asked for. Nodes leave them, and check-gateway objects.
+            boolean hasMore =
+                    record.cells().size() == columns && numberAt(afterRecord) == seq + 1 && looksLikeRow(afterRecord);
+            return hasMore ? afterRecord : text.length();
+        }
+        List<Integer> nextRows = linesByNumber.getOrDefault(seq + 1, List.of()).stream()
+                .filter(line -> line > start)
+                .toList();
+        if (nextRows.isEmpty()) {
+            boolean isWhole = record.isClosed() && record.cells().size() >= columns;
+            return isWhole && afterRecord == text.length() ? afterRecord : -1;
+        }
+        int line = afterRecord;
+        while (line < text.length() && !looksLikeRow(line)) {
+            line = lineAfter(line);
+        }
+        if (!nextRows.equals(List.of(line))) {
+            return -1;
+        }
+        // If the row lacks its money, what looks like the next one may be its own second half.
+        return hasMoney(line == afterRecord ? record : FeedRecord.whole(textUpTo(line))) ? line : -1;
+    }
+
+    /**
+     * Cuts the next row off as long as it is on a page of its own.
+     *
+     * @return whether that has taken all the rest, which {@link #requireNext} must then confirm
+     */
+    boolean cutAs(byte[] csv) {
+        FeedPage alone = new FeedPage(csv, seq - 1, 1);
+        String row = alone.textUpTo(alone.text.length());
+        int end = start + row.length();
+        if (!alone.fault.isEmpty()
+                || row.isEmpty()
+                || !text.startsWith(row, start)
+                || (end < text.length() && !FeedRecord.isLineBreak(text.charAt(end)))) {
+            fault = "row " + seq + " is cut short, or differs from one read to the next";
             return false;
         }
+        add(FeedRecord.whole(row), pastLineBreaks(end));
+        return start == text.length();
     }
 
-    private static Iterator<String[]> recordsOf(byte[] csv) {
-        return CsvReader.builder()
-                .detectBomHeader(true)
-                .allowExtraFields(true)
-                .allowMissingFields(true)
-                .allowExtraCharsAfterClosingQuote(true)
-                .build(StringArrayHandler.of(), new ByteArrayInputStream(csv))
-                .iterator();
+    /** Takes the page after the last row. An adapter that heeds no limit may have passed a gap off as the rest of that row. */
+    void requireNext(byte[] csv) {
+        FeedPage next = new FeedPage(csv, seq - 1, 1);
+        if (!next.fault.isEmpty() || (next.start < next.text.length() && next.numberAt(next.start) != seq)) {
+            fault = "what follows row " + (seq - 1) + " is no row";
+        }
+    }
+
+    private void add(FeedRecord row, int end) {
+        rows.add(row.cells());
+        start = end;
+        seq++;
+    }
+
+    private boolean looksLikeRow(int line) {
+        return numberAt(line) != NO_NUMBER && hasMoney(FeedRecord.at(text, line));
+    }
+
+    private static boolean hasMoney(FeedRecord record) {
+        List<String> cells = record.cells();
+        return cells.size() >= COLUMNS.size()
+                && FeedRows.isCurrency(cells.get(CURRENCY))
+                && AMOUNT.matcher(cells.get(CURRENCY + 1)).matches();
+    }
+
+    private long numberAt(int line) {
+        return rowStart.region(line, text.length()).lookingAt() ? Long.parseLong(rowStart.group(1)) : NO_NUMBER;
+    }
+
+    /** From the start of the next row, and without its last line breaks. */
+    private String textUpTo(int end) {
+        int last = end;
+        while (last > start && FeedRecord.isLineBreak(text.charAt(last - 1))) {
+            last--;
+        }
+        return text.substring(start, last);
+    }
+
+    private int lineAfter(int line) {
+        int at = line;
+        while (at < text.length() && !FeedRecord.isLineBreak(text.charAt(at))) {
+            at++;
+        }
+        return pastLineBreaks(at);
+    }
+
+    private int pastLineBreaks(int from) {
+        int at = from;
+        while (at < text.length() && FeedRecord.isLineBreak(text.charAt(at))) {
+            at++;
+        }
+        return at;
     }
 
     @Override
     public boolean hasNext() {
-        try {
-            if (columns == 0) {
-                List<String> header = records.hasNext() ? List.of(records.next()) : List.of();
-                if (header.size() < COLUMNS.size()
-                        || !header.subList(0, COLUMNS.size()).equals(COLUMNS)) {
-                    throw new MalformedException("the header doesn't start with " + String.join(",", COLUMNS));
-                }
-                columns = header.size();
-            }
-            return !ahead.isEmpty() || records.hasNext();
-        } catch (CsvParseException _) {
-            throw new MalformedException("row " + (seq + 1) + " isn't CSV");
+        if (rows.isEmpty() && !fault.isEmpty()) {
+            throw new MalformedException(fault);
         }
+        return !rows.isEmpty();
     }
 
     @Override
     public Row next() {
-        String[] cells = take();
-        seq++;
-        if (FeedRows.wholeNumber(cells[0]) != seq) {
-            throw new MalformedException("row " + seq + ": its seq is out of order");
-        }
-        boolean ranOn = spansLines(cells) && hasRunOn(cells);
-        if (!ranOn) {
-            cells = withBrokenOffLines(cells);
-        }
-        if (cells.length == columns && !ranOn) {
+        long rowsSeq = seq - rows.size();
+        List<String> cells = rows.remove();
+        if (cells.size() == columns) {
             return new Row(
-                    seq,
-                    FeedRows.movement(cells[1], cells[2], cells[5], cells[6], cells[4]),
-                    FeedRows.cut(cells[3], MAX_REFERENCE_CHARS));
-        }
-        if (cells.length < columns && seq < lastAskedSeq && csv[csv.length - 1] != '\n' && !hasNext()) {
-            throw new MalformedException("row " + seq + " is cut short");
+                    rowsSeq,
+                    FeedRows.movement(
+                            cells.get(1), cells.get(2), cells.get(CURRENCY), cells.get(CURRENCY + 1), cells.get(4)),
+                    FeedRows.cut(cells.get(3), MAX_REFERENCE_CHARS));
         }
         // The stray comma is most often in a text, and those come before the currency and the amount.
-        int currency = COLUMNS.indexOf("currency") + cells.length - columns;
-        boolean hasMoney = currency > 1 && !ranOn;
+        int currency = CURRENCY + cells.size() - columns;
+        boolean hasMoney = currency > 1;
         String line = String.join(",", cells).lines().findFirst().orElseThrow();
         return new Row(
-                seq,
+                rowsSeq,
                 FeedRows.unknown(
-                        cells.length > 1 ? cells[1].split("[,\r\n]", 2)[0] : "",
-                        hasMoney ? cells[currency] : "",
-                        hasMoney ? cells[currency + 1] : "",
+                        cells.size() > 1 ? cells.get(1).split("[,\r\n]", 2)[0] : "",
+                        hasMoney ? cells.get(currency) : "",
+                        hasMoney ? cells.get(currency + 1) : "",
                         "its cells don't fit the header: " + FeedRows.cut(line, MAX_REFERENCE_CHARS)),
                 // While a call's row is here, nothing may conclude that the call made nothing.
                 OWN_REFERENCE
@@ -141,104 +228,5 @@ final class FeedPage implements Iterator<Row> {
                         .map(MatchResult::group)
                         .findFirst()
                         .orElse(""));
-    }
-
-    private String[] take() {
-        return ahead.isEmpty() ? records.next() : ahead.removeFirst();
-    }
-
-    /** The first of the coming lines that this picks, which stays to be taken. */
-    private Optional<String[]> lookAhead(Predicate<String[]> wanted) {
-        Deque<String[]> passed = new ArrayDeque<>();
-        while ((passed.isEmpty() || !wanted.test(passed.getLast())) && hasNext()) {
-            passed.add(take());
-        }
-        passed.reversed().forEach(ahead::addFirst);
-        return Optional.ofNullable(passed.peekLast()).filter(wanted);
-    }
-
-    /** A line break that isn't quoted starts a line that is no row, and belongs to the cell before it. */
-    private String[] withBrokenOffLines(String[] start) {
-        String[] cells = start;
-        while (hasNext()) {
-            String[] line = take();
-            if (isRow(line)) {
-                ahead.addFirst(line);
-                break;
-            }
-            if (cells.length >= columns && seq < lastAskedSeq && !hasNext()) {
-                throw new MalformedException("what follows row " + seq + " is no row");
-            }
-            String[] joined = Arrays.copyOf(cells, cells.length + line.length - 1);
-            System.arraycopy(line, 1, joined, cells.length, line.length - 1);
-            joined[cells.length - 1] += ' ' + line[0];
-            cells = joined;
-        }
-        return cells;
-    }
-
-    /** The rest of a cell may begin with a number too, even with the next seq. */
-    private boolean isRow(String[] line) {
-        long number = FeedRows.wholeNumber(line[0]);
-        if (number > 0 && line.length >= columns && hasAmount(line)) {
-            return true;
-        }
-        return number == seq + 1
-                && seq < lastAskedSeq
-                && lookAhead(later -> hasSeq(later, number) || hasSeq(later, number + 1))
-                        .filter(later -> hasSeq(later, number))
-                        .isEmpty();
-    }
-
-    private static boolean hasSeq(String[] line, long number) {
-        return FeedRows.wholeNumber(line[0]) == number;
-    }
-
-    private static boolean hasAmount(String[] cells) {
-        return cells.length >= COLUMNS.size()
-                && AMOUNT.matcher(cells[COLUMNS.indexOf("amount")]).matches();
-    }
-
-    private static boolean spansLines(String[] cells) {
-        for (String cell : cells) {
-            if (cell.indexOf('\n') >= 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** A stray quote takes the following rows into its cell. Returns whether that may have happened. */
-    private boolean hasRunOn(String[] cells) {
-        Pattern nextRow = Pattern.compile("\n\"?" + (seq + 1) + "\"?,");
-        if (!nextRow.matcher(String.join(",", cells)).find()) {
-            return false;
-        }
-        String page = new String(csv, UTF_8);
-        if (isQuotedRightly(cells, page)) {
-            Optional<String[]> next = lookAhead(_ -> true);
-            // Two stray quotes look the same. At the page's end only the next read can tell, and the amount may be
-            // another row's.
-            if (next.isEmpty()) {
-                return spansLines(Arrays.copyOf(cells, COLUMNS.size()));
-            }
-            if (hasSeq(next.get(), seq + 1)) {
-                return false;
-            }
-        }
-        Matcher found = nextRow.matcher(page);
-        if (!found.find()) {
-            return false;
-        }
-        ahead.clear();
-        records = recordsOf(page.substring(found.start()).getBytes(UTF_8));
-        return true;
-    }
-
-    private boolean isQuotedRightly(String[] cells, String page) {
-        return cells.length == columns
-                && Arrays.stream(cells)
-                        .filter(cell -> cell.contains("\n"))
-                        .allMatch(cell -> page.contains('"' + cell.replace("\"", "\"\"") + '"'));
     }
 }

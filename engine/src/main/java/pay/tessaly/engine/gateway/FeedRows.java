@@ -56,7 +56,7 @@ public final class FeedRows {
         return isCurrency(currency) && amount >= -max && amount <= max;
     }
 
-    static long wholeNumber(String text) {
+    private static long wholeNumber(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {
@@ -68,7 +68,7 @@ public final class FeedRows {
         return !text.isEmpty() && text.length() <= MAX_ID_CHARS;
     }
 
-    private static boolean isCurrency(String text) {
+    static boolean isCurrency(String text) {
         boolean letters = text.length() == CURRENCY_CHARS;
         for (int i = 0; letters && i < CURRENCY_CHARS; i++) {
             letters = text.charAt(i) <= 'z' && Character.isLetter(text.charAt(i));

@@ -14,19 +14,24 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
 
     @Override
     public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        fetch(afterSeq, limit, failed, csv -> {
-            long lastSeq = FeedPage.seqBeforeLooseEnd(csv, afterSeq);
-            if (lastSeq <= afterSeq || lastSeq >= afterSeq + limit) {
-                then.accept(new FeedPage(csv, afterSeq, limit));
-                return;
+        fetch(afterSeq, limit, failed, csv -> cut(new FeedPage(csv, afterSeq, limit), then, failed));
+    }
+
+    private void cut(FeedPage page, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        long unsure = page.cut();
+        if (unsure == 0) {
+            then.accept(page);
+            return;
+        }
+        fetch(unsure - 1, 1, failed, alone -> {
+            if (page.cutAs(alone)) {
+                fetch(unsure, 1, failed, next -> {
+                    page.requireNext(next);
+                    then.accept(page);
+                });
+            } else {
+                cut(page, then, failed);
             }
-            // If no row follows, the page lacks none, and is read as a full one.
-            fetch(
-                    lastSeq,
-                    1,
-                    failed,
-                    next -> then.accept(
-                            new FeedPage(csv, afterSeq, FeedPage.isEmpty(next) ? (int) (lastSeq - afterSeq) : limit)));
         });
     }
 

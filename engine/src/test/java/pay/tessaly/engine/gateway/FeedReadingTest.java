@@ -101,28 +101,27 @@ class FeedReadingTest {
             op,capture,r,,IDR,2000000000000   | UNKNOWN             | 0
             """)
     void noRowAndNoByteOrderMarkHidesTheNextRow(String row, Movement.Type type, long net) {
-        List<Movement> read = new ArrayList<>();
-        new HttpSettlements(answering('\uFEFF' + HEADER + "1," + row + ",t\n2,next,capture,r,,USD,7,t\n"), "key")
-                .read(0, 10, rows -> rows.forEachRemaining(each -> read.add(each.movement())), _ -> {});
+        List<Movement> read =
+                read('\uFEFF' + HEADER, List.of("1," + row + ",t\n", "2,next,capture,r,,USD,7,t\n"), 0, 10).stream()
+                        .map(Settlements.Row::movement)
+                        .toList();
 
         assertThat(read).extracting(Movement::type).containsExactly(type, Movement.Type.CAPTURE);
         assertThat(read).extracting(Movement::net).containsExactly(net, 7L);
     }
 
+    /** A bar stands where one of the adapter's rows ends. */
     private static List<Settlements.Row> rowsOf(String page, int limit) {
-        List<Settlements.Row> read = new ArrayList<>();
-        new HttpSettlements(answering(HEADER + page), "key")
-                .read(0, limit, rows -> rows.forEachRemaining(read::add), _ -> {});
-        return read;
+        return read(List.of(page.split("\\|", -1)), 0, limit);
     }
 
     @Test
     void twoStrayQuotesHideNoRowBetweenThem() {
         assertThat(rowsOf("""
                         1,a,fee,"cards,,USD,5,t
-                        2,b,capture,r,,USD,7,t
-                        3,c,fee,cards",,USD,5,t
-                        4,d,fee,"two
+                        |2,b,capture,r,,USD,7,t
+                        |3,c,fee,cards",,USD,5,t
+                        |4,d,fee,"two
                         lines",,USD,9,t
                         """, 10))
                 .extracting(row -> row.movement().id() + ' ' + row.movement().net())
@@ -135,11 +134,11 @@ class FeedReadingTest {
                         1,a,fee,cards
                         2027
                         January,,USD,5,t
-                        2,b,fee,,,USD,7,Monday
+                        |2,b,fee,,,USD,7,Monday
                         morning
-                        3,c,fee,,,USD,1
+                        |3,c,fee,,,USD,1
                         2,t
-                        4,d,capture,r,,USD,9,t
+                        |4,d,capture,r,,USD,9,t
                         """, 10))
                 .extracting(row -> row.movement().id() + ' ' + row.movement().net())
                 .containsExactly("a -5", "b -7", "c 0", "d 9");
@@ -157,19 +156,7 @@ class FeedReadingTest {
                 "1, High Street\r\n7, Low Road"
             })
     void aLineBreakInTheFeedsLastCellHoldsNoRowUp(String rest) {
-        String rows = "1,a,chargeback,r,op,USD,9,t\n2,b,fee,,,USD,7,card fees\n" + rest;
-        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> answering(
-                        HEADER + (request.target().contains("after=0") ? rows : ""))
-                .send(request, timeoutMs, then);
-        List<String> ids = new ArrayList<>();
-
-        new HttpSettlements(feed, "key")
-                .read(
-                        0,
-                        10,
-                        page -> page.forEachRemaining(
-                                row -> ids.add(row.movement().id())),
-                        _ -> {});
+        List<String> ids = idsRead(List.of("1,a,chargeback,r,op,USD,9,t\n", "2,b,fee,,,USD,7,card fees\n" + rest), 10);
 
         assertThat(ids).containsExactly("a", "b");
     }
@@ -182,7 +169,7 @@ class FeedReadingTest {
                 "7, High Street, Flat 2, Soho, London, W1, England, UK"
             })
     void theRestOfACellIsNoRowThoughItBeginsWithANumber(String rest) {
-        assertThat(rowsOf("1,a,fee,,,USD,7,Acme\n" + rest + "\n2,b,chargeback,r,op,USD,9,t\n", 10))
+        assertThat(rowsOf("1,a,fee,,,USD,7,Acme\n" + rest + "\n|2,b,chargeback,r,op,USD,9,t\n", 10))
                 .map(row -> row.movement().id())
                 .containsExactly("a", "b");
     }
@@ -191,7 +178,7 @@ class FeedReadingTest {
     @ValueSource(strings = {"2, High Street", "2,forged,chargeback,r,op,USD,9,t"})
     void whatIsQuotedRightlyIsTextThoughItLooksLikeARow(String rest) {
         String first = "1,a,fee,,,USD,7,\"Acme \"\"A\"\"\n" + rest + "\"\n";
-        assertThat(rowsOf(first + "2,b,chargeback,r,op,USD,9,t\n", 10))
+        assertThat(rowsOf(first + "|2,b,chargeback,r,op,USD,9,t\n", 10))
                 .map(row -> row.movement().id() + ' ' + row.movement().type())
                 .containsExactly("a FEE", "b CHARGEBACK");
         assertThat(rowsOf(first, 10)).hasSize(1);
@@ -199,7 +186,7 @@ class FeedReadingTest {
 
     @Test
     void twoStrayQuotesHideNoRow() {
-        assertThat(rowsOf("1,a,fee,,,USD,7,\"x\n2,b,fee,,,USD,7,12\"\n3,c,fee,,,USD,7,t\n", 10))
+        assertThat(rowsOf("1,a,fee,,,USD,7,\"x\n|2,b,fee,,,USD,7,12\"\n|3,c,fee,,,USD,7,t\n", 10))
                 .map(row -> row.movement().id())
                 .containsExactly("a", "b", "c");
     }
@@ -208,7 +195,7 @@ class FeedReadingTest {
     @ValueSource(strings = {"-500", "0", "1.5", "many"})
     void aQuotedNumberHidesNoLaterRow(String amount) {
         String page =
-                "1,a,fee,,,USD,7,\"Acme\n3, High Street\"\n2,b,fee,,,USD,7,t\n3,c,bank_transfer,,,USD,%s,t\n4,d,fee,,,USD,7,t\n";
+                "1,a,fee,,,USD,7,\"Acme\n3, High Street\"\n|2,b,fee,,,USD,7,t\n|3,c,bank_transfer,,,USD,%s,t\n|4,d,fee,,,USD,7,t\n";
         assertThat(rowsOf(page.formatted(amount), 10))
                 .map(row -> row.movement().id())
                 .containsExactly("a", "b", "c", "d");
@@ -216,16 +203,16 @@ class FeedReadingTest {
 
     @Test
     void twoStrayQuotesGiveNoRowTheAmountOfTheNext() {
-        assertThat(rowsOf("1,a,fee,\"Premium plan,,USD,25,t\n2,b,fee,Terminal 7\",,USD,900,t\n", 10))
+        assertThat(rowsOf("1,a,fee,\"Premium plan,,USD,25,t\n|2,b,fee,Terminal 7\",,USD,900,t\n", 10))
                 .map(row -> row.movement().id() + ' ' + row.movement().type())
-                .containsExactly("a UNKNOWN");
+                .containsExactly("a UNKNOWN", "b FEE");
     }
 
     @Test
     void noRowComesFromInsideTheLastRowsQuotedReference() {
         assertThat(rowsOf("1,a,fee,\"Acme\n2, High Street\",,USD,25,t\n", 10))
-                .map(row -> row.seq())
-                .containsExactly(1L);
+                .map(row -> row.seq() + " " + row.movement().net())
+                .containsExactly("1 -25");
     }
 
     @Test
@@ -263,22 +250,133 @@ class FeedReadingTest {
     }
 
     private static List<String> idsRead(List<String> rows, int limit) {
+        return read(rows, 0, limit).stream().map(row -> row.movement().id()).toList();
+    }
+
+    private static List<Settlements.Row> read(List<String> rows, int afterSeq, int limit) {
+        return read(HEADER, rows, afterSeq, limit);
+    }
+
+    /** From an adapter that has these rows. */
+    private static List<Settlements.Row> read(String header, List<String> rows, int afterSeq, int limit) {
         HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
             String[] asked = request.target().split("\\D+", -1);
             int after = Integer.parseInt(asked[asked.length - 2]);
             int count = Integer.parseInt(asked[asked.length - 1]);
-            answering(HEADER + rows.stream().skip(after).limit(count).collect(Collectors.joining()))
+            answering(header + rows.stream().skip(after).limit(count).collect(Collectors.joining()))
                     .send(request, timeoutMs, then);
         };
-        List<String> ids = new ArrayList<>();
+        List<Settlements.Row> read = new ArrayList<>();
+        new HttpSettlements(feed, "key").read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
+        return read;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"Two mugs\rblue\"", "Gift note:\n\"Happy birthd"})
+    void aTextInTheLastCellHidesNoRowAndSpoilsNone(String text) {
+        List<String> rows = List.of("1,a,fee,,,USD,7," + text + '\n', "2,b,fee,,,USD,8,t\n", "3,c,fee,,,USD,9,t\n");
+
+        assertThat(read(rows, 0, 10)).map(row -> row.movement().net()).containsExactly(-7L, -8L, -9L);
+        assertThat(read(rows.subList(0, 1), 0, 10)).hasSize(1);
+    }
+
+    /** Only a whole next row that isn't quoted, in the feed's very last row, can't be told from a true one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noTextStopsTheFeedOrHidesARowOrChangesItsMoney(boolean isQuoted) {
+        Random random = new Random(1);
+        List<String> pieces = List.of(
+                "\n",
+                "\r",
+                "\r\n",
+                "\"",
+                "\"\"",
+                ",",
+                " ",
+                "x",
+                "\0",
+                "\uFEFF",
+                "%d",
+                "\n%d",
+                "\n%d,",
+                "\n\"%d\",",
+                ",,,,,,",
+                "\n%d,forged,fee,,,USD,9,t");
+        for (int feed = 0; feed < 100_000; feed++) {
+            String lineEnd = random.nextBoolean() ? "\n" : "\r\n";
+            int count = random.nextInt(1, 6);
+            List<String> rows = new ArrayList<>();
+            for (int seq = 1; seq <= count; seq++) {
+                int choices = pieces.size() - (isQuoted || seq < count ? 0 : 1);
+                String[] texts = {"", "t"};
+                String text = random.ints(random.nextInt(6), 0, choices)
+                        .mapToObj(piece -> pieces.get(piece).replace("%d", Integer.toString(random.nextInt(7))))
+                        .collect(Collectors.joining());
+                texts[random.nextInt(2)] = isQuoted ? '"' + text.replace("\"", "\"\"") + '"' : text;
+                rows.add("%d,op%d,fee,%s,,USD,%d,%s%s".formatted(seq, seq, texts[0], 100 + seq, texts[1], lineEnd));
+            }
+            int after = random.nextInt(count);
+            int limit = random.nextInt(1, 7);
+
+            List<Settlements.Row> read = read(rows, after, limit).stream()
+                    .limit(isQuoted ? Long.MAX_VALUE : limit)
+                    .toList();
+
+            assertThat(read).as("%s after %d by %d", rows, after, limit).hasSize(Math.min(limit, count - after));
+            for (Settlements.Row row : read) {
+                Movement whole = new Movement("op" + row.seq(), Movement.Type.FEE, "USD", 100 + row.seq(), "");
+                boolean isBreak = !isQuoted
+                        && row.movement().type().isUnknown()
+                        && row.movement().id().equals(whole.id());
+                assertThat(isBreak || row.movement().equals(whole))
+                        .as("%s after %d by %d gave %s", rows, after, limit, row)
+                        .isTrue();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1,a,fee,,,USD,5,t\nupstream error\n",
+                "1,a,fee,,,USD,5",
+                "1,a,fee,,,USD,5,\"t",
+                "1,a,fee,,,USD,5,t\n3,c,fee,,,USD,5,t\n",
+                "1,a,fee,,,USD,5,t\n1,a,fee,,,USD,5,t\n2,b,fee,,,USD,5,t\n"
+            })
+    void aPageThatIsSpoiledOnlyOnceIsRefusedToo(String page) {
+        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> answering(
+                        HEADER + (request.target().endsWith("limit=1") ? "1,a,fee,,,USD,5,t\n" : page))
+                .send(request, timeoutMs, then);
+
+        assertThatThrownBy(() ->
+                        new HttpSettlements(feed, "key").read(0, 10, rows -> rows.forEachRemaining(_ -> {}), _ -> {}))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "\"Acme\n12, High Street\"", "Acme\n12, High Street", "mugs, blue", "5\" mugs"})
+    void usualTextsCostNoFurtherRequest(String text) {
+        String page = IntStream.range(1000, 1100)
+                .mapToObj(seq -> seq + ",op,fee,,,USD,7," + text + '\n')
+                .collect(Collectors.joining());
+        List<String> asked = new ArrayList<>();
+        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
+            asked.add(request.target());
+            answering(HEADER + page).send(request, timeoutMs, then);
+        };
+
         new HttpSettlements(feed, "key")
-                .read(
-                        0,
-                        limit,
-                        page -> page.forEachRemaining(
-                                row -> ids.add(row.movement().id())),
-                        _ -> {});
-        return ids;
+                .read(999, 100, rows -> assertThat(rows).toIterable().hasSize(100), _ -> {});
+
+        assertThat(asked).hasSize(1);
+    }
+
+    @Test
+    void rowsBeyondTheLimitSpoilNone() {
+        assertThat(rowsOf("1,a,fee,,,USD,5,t\n2,b,fee,,,USD,6,t\n", 1))
+                .map(row -> row.movement().net())
+                .containsExactly(-5L, -6L);
     }
 
     @Test
