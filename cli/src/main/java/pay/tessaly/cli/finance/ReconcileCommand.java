@@ -78,6 +78,9 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             description = "How long to wait for reconciliation to reach the present. Default: ${DEFAULT-VALUE}.")
     private int waitSeconds = 60;
 
+    @CommandLine.Spec
+    private CommandLine.Model.CommandSpec spec;
+
     static final class Unit implements CommandLine.ITypeConverter<Amounts> {
         @Override
         public Amounts convert(String text) {
@@ -104,6 +107,10 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
 
     @Override
     public Integer call() throws InterruptedException, IOException {
+        if (!from.isBefore(before)) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine(), "--before must be later than --from; for one day, give the day after it");
+        }
         if (file == null) {
             return reconcile(null);
         }

@@ -23,8 +23,7 @@ public enum Amounts {
     private static final int DIGITS_IN_GROUP = 3;
 
     /**
-     * Whether an amount shows that its file has a point before decimals, or a comma. {@code 25.990} shows neither,
-     * unless its currency has three decimals.
+     * Whether an amount shows that its file has a point before decimals, or a comma. {@code 25.990} shows neither.
      */
     Optional<Character> decimalMarkShownBy(String written, String currency) {
         String text = withoutSymbol(written);
@@ -41,11 +40,14 @@ public enum Amounts {
 
     /**
      * For a file in which none is shown. {@code 1,234} is too fine to be decimals, so it most likely has thousands. But so is
-     * the dollar amount {@code 25.995}, which is as likely a fee that wasn't rounded.
+     * the dollar amount {@code 25.995}, which is as likely a fee that wasn't rounded. In a currency with three decimals it most likely has those.
      */
     Optional<Character> decimalMarkSuggestedBy(String written, String currency) {
         String text = withoutSymbol(written);
         int decimals = this == MAJOR ? decimalsOf(currency) : 0;
+        if (isAmbiguous(text, currency) && hasThree(currency)) {
+            return Optional.of(text.contains(",") ? ',' : '.');
+        }
         if (!isAmbiguous(text, currency) || text.endsWith("0".repeat(DIGITS_IN_GROUP - decimals))) {
             return Optional.empty();
         }
@@ -66,7 +68,9 @@ public enum Amounts {
 
     /** Three digits after one mark may be thousands or decimals. */
     private boolean isAmbiguous(String text, String currency) {
-        return PLAIN.matcher(text).matches() && GROUPED.matcher(text).matches() && !hasThree(currency);
+        return PLAIN.matcher(text).matches()
+                && GROUPED.matcher(text).matches()
+                && (this == MAJOR || !hasThree(currency));
     }
 
     /**

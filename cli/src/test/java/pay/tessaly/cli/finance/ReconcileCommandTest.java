@@ -79,6 +79,14 @@ class ReconcileCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2027-03-01", "2027-02-28"})
+    void anEmptyPeriodIsBadUsage(String before) {
+        assertThat(new CommandLine(new ReconcileCommand())
+                        .execute("no.csv", "--from", "2027-03-01", "--before", before))
+                .isEqualTo(2);
+    }
+
     private static String page(String query, String olderOperation) {
         List<String> parameters = List.of(query.split("&", -1));
         String entry = query.contains("to=")

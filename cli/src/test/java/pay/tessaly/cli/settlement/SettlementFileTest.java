@@ -117,6 +117,16 @@ class SettlementFileTest {
                 .hasMessageContaining(message);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"25.5 | 115725000", "25,5 | 115725", "1,250 | 115725", "7 | 115725"})
+    void threeDigitsOfADinarGoByTheOtherAmountsToo(String other, long read) throws IOException {
+        String text = HEADER + "op_a,capture,KWD,\"115,725\"\nop_b,capture,KWD,\"%s\"".formatted(other);
+
+        assertThat(read(text, UTF_8, Amounts.MAJOR).getFirst()).isEqualTo("op_a " + read + " KWD");
+    }
+
     @Test
     void aTotalsLabelMayStandInTheTypesColumn() throws IOException {
         assertThat(read("type,id,currency,amount\ncapture,op_a,USD,7\nTotal,,USD,7\n", UTF_8))
