@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
@@ -13,16 +14,18 @@ import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.OperationRef;
 
 /**
  * Carries failures between the two shards that may hear of one: that of its checkout or seller, which books it, and that of its
  * id, which gets its row if that lacks the reference.
  */
-final class FailureCourier {
+final class FailureCourier implements Matching.OtherShards {
     private static final int FACTS_PER_TURN = 200;
     private static final long PAUSE_MS = 1000;
 
     private final Reactor reactor;
+    private final int shard;
     private final Reconciliation state;
     private final int gateways;
     private final Consumer<ReconcileCommand> propose;
@@ -34,8 +37,9 @@ final class FailureCourier {
     private int factsRead = -1;
     private long dueMs = Long.MIN_VALUE;
 
-    FailureCourier(Reactor reactor, Reconciliation state, int gateways, Consumer<ReconcileCommand> propose) {
+    FailureCourier(Reactor reactor, int shard, Reconciliation state, int gateways, Consumer<ReconcileCommand> propose) {
         this.reactor = reactor;
+        this.shard = shard;
         this.state = state;
         this.gateways = gateways;
         this.propose = propose;
@@ -72,16 +76,23 @@ final class FailureCourier {
                 MatchKeys.placed(failure.movement(), Gateway.placeOf(failure.owner(), gateways)));
     }
 
-    /** Hands a failure to the shard that books it. Call it until it returns that this is done. */
-    boolean forward(ReconcileCommand.TakeBack failure) {
+    @Override
+    public boolean isInRange(OperationRef ref) {
+        Placement placement = reactor.view().placement();
+        int owner = placement.owner(ShardKinds.of(ref), ref.owner()).id();
+        return placement.splits().rootOf(owner) == placement.splits().rootOf(shard);
+    }
+
+    @Override
+    public boolean forward(ReconcileCommand.TakeBack failure) {
         return deliver(
                 failure, ShardKinds.of(failure.parent()), failure.parent().owner());
     }
 
     private boolean deliver(ReconcileCommand command, String kind, String id) {
         if (sent.putIfAbsent(command, false) == null) {
-            int shard = reactor.view().placement().owner(kind, id).id();
-            reactor.router().write(shard, ReconcileExtension.addressed(command), answer -> {
+            int target = reactor.view().placement().owner(kind, id).id();
+            reactor.router().write(target, ReconcileExtension.addressed(command), answer -> {
                 if (answer instanceof Answer.Ok) {
                     sent.put(command, true);
                 } else {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
@@ -26,7 +25,6 @@ import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
-import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
@@ -66,6 +64,15 @@ final class Matching {
     private static final int RECORDS_PER_TURN = 400;
     private static final int STRAGGLERS_PER_TURN = 2000;
 
+    /** A failure's row also comes to the shard of its id, which needn't be the one that books it. */
+    interface OtherShards {
+        /** Whether the operation is of this shard's kind and range. Within that, its own log says what it owns. */
+        boolean isInRange(OperationRef ref);
+
+        /** Hands a failure to the shard that books it. Call it until it returns that this is done. */
+        boolean forward(ReconcileCommand.TakeBack failure);
+    }
+
     /** Where the archive ended at some time. */
     private record Mark(long atMs, long end) {}
 
@@ -73,7 +80,7 @@ final class Matching {
     private final Books books;
     private final References references;
     private final Consumer<ReconcileCommand> lateFacts;
-    private final Predicate<ReconcileCommand.TakeBack> forward;
+    private final OtherShards others;
     private final List<FeedCursor> cursors;
     private final MatchKeys keys;
     private final WaitingRows rows;
@@ -92,20 +99,19 @@ final class Matching {
     private long rowsJudgedMs = NEVER;
     private long recordsJudgedMs = NEVER;
 
-    /** @param forward see {@link FailureCourier#forward} */
     Matching(
             Archive archive,
             Reconciliation state,
             References references,
             int gateways,
             Consumer<ReconcileCommand> lateFacts,
-            Predicate<ReconcileCommand.TakeBack> forward,
+            OtherShards others,
             long nowMs) {
         this.archive = archive;
         this.books = state.books();
         this.references = references;
         this.lateFacts = lateFacts;
-        this.forward = forward;
+        this.others = others;
         keys = new MatchKeys(references, gateways, books);
         rows = new WaitingRows(keys);
         cursors = IntStream.range(0, gateways).mapToObj(FeedCursor::new).toList();
@@ -233,8 +239,7 @@ final class Matching {
 
     private void startRound(long nowMs) {
         roundDueMs = nowMs + ROUND_MS;
-        long completeMs =
-                cursors.stream().mapToLong(cursor -> cursor.completeMs).min().orElseThrow();
+        long completeMs = completeMs();
         if (marks.size() < MAX_MARKS) {
             marks.add(new Mark(nowMs, archive.end()));
         }
@@ -243,6 +248,11 @@ final class Matching {
         rows.age(nowMs - STRAGGLE_AFTER_MS, scanned);
         leftInRound = rows.queuedStragglers();
         roundCoversMs = Math.min(completeMs, rows.agedUpToMs());
+    }
+
+    /** When every feed was last read to its end. */
+    private long completeMs() {
+        return cursors.stream().mapToLong(cursor -> cursor.completeMs).min().orElseThrow();
     }
 
     private void judgeRecords(long completeMs) {
@@ -283,7 +293,9 @@ final class Matching {
             return false;
         }
         OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
-        if (ref != null && movement.type().isFailure() && !isOwn(ref)) {
+        if (ref != null
+                && movement.type().isFailure()
+                && !(others.isInRange(ref) && books.ownership().owns(ref.owner()))) {
             return forward(new ReconcileCommand.TakeBack(movement, ref));
         }
         if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
@@ -319,14 +331,9 @@ final class Matching {
         return record == null ? report(row, ref, List.of()) : reportOnceScanned(straggler, ref, record);
     }
 
-    private boolean isOwn(OperationRef ref) {
-        return (ref.kind() == OperationRef.Kind.PAYOUT) == (books instanceof PayoutBooks)
-                && books.ownership().owns(ref.owner());
-    }
-
     /** The row may have got its reference in this reading of the feed, and not in the one that its owner had. */
     private boolean forward(ReconcileCommand.TakeBack failure) {
-        boolean isTaken = forward.test(failure);
+        boolean isTaken = others.forward(failure);
         changed |= isTaken;
         if (!isTaken) {
             leaveRoundOpen();
@@ -371,7 +378,10 @@ final class Matching {
                 yield true;
             }
             case ALONE -> {
-                boolean isDue = nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
+                // If so many rows wait that no more are fetched, the feed's end is never reached.
+                boolean isDue = wantsRows()
+                        ? completeMs() >= straggler.sinceMs + FEED_GRACE_MS
+                        : nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
                 if (!isDue) {
                     leaveRoundOpen();
                 }

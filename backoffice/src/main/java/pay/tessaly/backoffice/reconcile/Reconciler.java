@@ -86,15 +86,10 @@ final class Reconciler implements StateMachineExtension.Duty {
         mending = new Mending(extension.archive(), state, references, this::propose);
         failures = new FailureTotals(state, extension.feeds().size());
         resolvedRows = new ResolvedRows(state, extension.feeds().size());
-        courier = new FailureCourier(reactor, state, extension.feeds().size(), this::propose);
+        courier = new FailureCourier(
+                reactor, extension.shard().id(), state, extension.feeds().size(), this::propose);
         matching = new Matching(
-                extension.archive(),
-                state,
-                references,
-                extension.feeds().size(),
-                this::propose,
-                courier::forward,
-                startedMs);
+                extension.archive(), state, references, extension.feeds().size(), this::propose, courier, startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
         stopWitnessing = extension.shardFeed().attach(witness);
         stopMeasuring = extension.meters().watch(this::measure);

@@ -50,7 +50,7 @@ class MatchingCostBenchmark {
     @Test
     void measure() {
         Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
-        Matching matching = new Matching(archive, state, REFERENCES, 1, _ -> {}, _ -> true, 0);
+        Matching matching = new Matching(archive, state, REFERENCES, 1, _ -> {}, new OnlyShard(), 0);
         long readerNs = 0;
         long leaderNs = 0;
         for (int second = 0; second < SECONDS; second++) {

@@ -26,10 +26,12 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
@@ -333,6 +335,39 @@ class MatchingTest {
                 .containsOnly(counted);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRowThatRelease03ReadIsPairedThoughItNamesNoGateway(boolean isResolvedFirst) {
+        var row = new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd");
+        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "");
+        state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), nowMs);
+        upgrade();
+        List<ReconcileCommand> both = List.of(
+                new ReconcileCommand.ResolveUnknown(
+                        1, "", Break.Resolution.WRITE_OFF, "n", Movement.Type.UNKNOWN_IN, "", 0),
+                new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), 1)));
+
+        (isResolvedFirst ? both : both.reversed()).forEach(command -> state.apply(command, nowMs));
+
+        assertThat(breaks()).containsExactly("UNKNOWN_ROW MATCHED");
+        assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 8", "true, 600"})
+    void aFailuresRowWaitsForItsOperationsWhileTheFeedLagsOrIsDown(boolean isDown, int seconds) {
+        upgrade();
+        feeds.getFirst().add(new Settlements.Row(1, failure("op_p", 5), REFERENCES.reference(ref("p"))));
+        pass(1);
+        down[0] = isDown;
+        pass(seconds);
+        down[0] = false;
+        list(0, "p");
+        pass(30);
+
+        assertThat(breaks()).isEmpty();
+    }
+
     private void upgrade() {
         ledger.upgrade(FeatureLevel.LATEST);
         state.upgrade(FeatureLevel.LATEST);
@@ -364,7 +399,7 @@ class MatchingTest {
     }
 
     private Matching lead() {
-        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), _ -> true, nowMs);
+        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), nowMs);
     }
 
     private void failOver() {

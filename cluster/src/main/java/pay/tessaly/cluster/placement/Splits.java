@@ -88,6 +88,12 @@ public final class Splits {
         return byChild.get(shard);
     }
 
+    /** The founding shard that this one is, or comes from. */
+    public int rootOf(int shard) {
+        Split origin = thatMade(shard);
+        return origin == null ? shard : rootOf(origin.parent());
+    }
+
     public boolean isNew(int shard) {
         return isAt(shard, Split.Stage.NEW);
     }

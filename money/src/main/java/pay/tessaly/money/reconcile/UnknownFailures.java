@@ -12,13 +12,14 @@ import pay.tessaly.money.saga.Stored;
  * Whichever comes second takes the row's break back.
  *
  * <p>A row that names no owner is on the shard of its id, and has its gateway's name as its parent. That shard is
- * {@link ReconcileCommand.FailedElsewhere told} of each failure.
+ * {@link ReconcileCommand.FailedElsewhere told} of each failure. A row that release 0.3 read names no gateway, and pairs with any.
  */
 record UnknownFailures(Archive archive, Reconciliation state) {
     /** Whether this row, as it is now understood, is a failure that is booked. */
     boolean isBooked(Movement row, String owner) {
         if (owner.isEmpty()) {
-            return archive.find(toldKey(row)) != null;
+            List<String> gateways = gatewaysOf(row);
+            return row.parent().isEmpty() ? !gateways.isEmpty() : gateways.contains(row.parent());
         }
         Movement booked =
                 LateFact.findMovement(archive, row.id(), owner, state.books().level());
@@ -39,9 +40,19 @@ record UnknownFailures(Archive archive, Reconciliation state) {
 
     void bookedElsewhere(Movement failure, long nowMs) {
         if (!isBooked(failure, "")) {
-            archive.append(Stored.BREAK_INDEX, toldKey(failure), out -> out.number(0));
+            List<String> gateways = new ArrayList<>(gatewaysOf(failure));
+            gateways.add(failure.parent());
+            archive.append(
+                    Stored.BREAK_INDEX, toldKey(failure), out -> out.list(gateways, (each, to) -> to.text(each)));
             bookedHere(failure, "", nowMs);
+            bookedHere(new Movement(failure.id(), failure.type(), failure.currency(), failure.amount(), ""), "", nowMs);
         }
+    }
+
+    /** Those at which a failure with these terms is booked. */
+    private List<String> gatewaysOf(Movement row) {
+        Archive.Item item = archive.find(toldKey(row));
+        return item == null ? List.of() : item.value().list(Decoder::text);
     }
 
     private List<Integer> breaksOf(Movement row, String owner) {
@@ -54,7 +65,7 @@ record UnknownFailures(Archive archive, Reconciliation state) {
     }
 
     private static String toldKey(Movement row) {
-        return "!failed@" + row.parent() + ':' + termsOf(row);
+        return "!failed:" + termsOf(row);
     }
 
     private static String termsOf(Movement row) {

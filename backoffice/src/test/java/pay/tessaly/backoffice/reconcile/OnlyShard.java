@@ -1,0 +1,17 @@
+package pay.tessaly.backoffice.reconcile;
+
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.OperationRef;
+
+/** For a test whose one shard has every operation. */
+final class OnlyShard implements Matching.OtherShards {
+    @Override
+    public boolean isInRange(OperationRef ref) {
+        return true;
+    }
+
+    @Override
+    public boolean forward(ReconcileCommand.TakeBack failure) {
+        throw new AssertionError("there is no other shard for " + failure);
+    }
+}
