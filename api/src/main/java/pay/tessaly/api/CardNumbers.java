@@ -38,8 +38,6 @@ final class CardNumbers {
                     // After any other digit than a lone 0, the point may as well end an item's number or an amount.
                     "(?<![0-9]\\.)0\\.[0-9]{10,}",
                     "(?<![0-9]\\.)[0-9]{1,3}\\.[0-9]{5,12}",
-                    // A position with decimal commas, if no digits beside it can make a part of it a card's group.
-                    "(?<!\\p{Nd}[^\\p{L}\\p{Nd}]{1,20})[0-8]?[0-9],[0-9]{5,8}(; ?|,? )-?1?[0-9]{1,2},[0-9]{5,8}(?!\\P{L}*\\p{Nd})",
                     "(?<=/)(?<!\\b[0-9]{2}/[0-9]{2}/)[0-9]{12,14}",
                     // An IBAN, and a parcel's number at the US Postal Service.
                     "(?<iban>[A-Z]{2}[0-9]{2}( ?[A-Z0-9]{4}){3,7}( ?[A-Z0-9]{1,3})?)",
@@ -49,6 +47,10 @@ final class CardNumbers {
                     DAY_MONTH + "(19|20)[0-9]{2}([0-9]{6})?",
                     "\\+[0-9]{1,15}")
             + ")(?![A-Za-z0-9])");
+
+    /** A position with decimal commas, if no digits beside it can make a part of it a card's group. */
+    private static final Pattern POSITION = Pattern.compile("(?<!\\p{Nd}[^\\p{L}\\p{Nd}]{0,20})"
+            + "[0-8]?[0-9],[0-9]{5,8}[^\\p{L}\\p{Nd}]{1,6}1?[0-9]{1,2},[0-9]{5,8}(?!\\P{L}*\\p{Nd})");
 
     /** How a URL or JSON writes what stands between two groups. */
     private static final Pattern ESCAPED = Pattern.compile("%2\\p{XDigit}|%3[ABDabd]|\\\\[nrt]");
@@ -86,8 +88,8 @@ final class CardNumbers {
         if (!hasEnoughDigits(text)) {
             return false;
         }
-        for (List<String> groups : digitRuns(
-                HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll(CardNumbers::masked))) {
+        String rest = HARMLESS.matcher(ESCAPED.matcher(text).replaceAll(" ")).replaceAll(CardNumbers::masked);
+        for (List<String> groups : digitRuns(POSITION.matcher(rest).replaceAll("x"))) {
             String whole = String.join("", groups);
             if ((whole.length() == AMEX_DIGITS || whole.length() == USUAL_DIGITS) && isCard.test(whole)) {
                 return true;
