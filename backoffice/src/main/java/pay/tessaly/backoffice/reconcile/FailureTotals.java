@@ -1,6 +1,10 @@
 package pay.tessaly.backoffice.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.money.reconcile.Booked;
@@ -21,6 +25,11 @@ final class FailureTotals {
 
     private final Reconciliation state;
     private final List<Sums> byGateway;
+
+    /** The counted breaks whose rows name no checkout or seller. */
+    private final List<Break> ownerless = new ArrayList<>();
+
+    private int withdrawals;
     private int counted;
     private int countedBreaks;
 
@@ -31,6 +40,10 @@ final class FailureTotals {
 
     /** Returns whether more are left. */
     boolean work() {
+        if (withdrawals != state.breaks().withdrawals()) {
+            withdrawals = state.breaks().withdrawals();
+            ownerless.removeIf(this::dropIfWithdrawn);
+        }
         List<LateFact> facts = state.lateFacts(counted, FACTS_PER_TURN);
         counted += facts.size();
         for (LateFact fact : facts) {
@@ -43,14 +56,39 @@ final class FailureTotals {
         }
         int lastBreak = Math.min(state.breaks().count(), countedBreaks + FACTS_PER_TURN);
         while (countedBreaks < lastBreak) {
-            Break found = state.breaks().findOpenedHere(++countedBreaks);
-            if (found != null && found.difference().isOfFailuresRow()) {
-                MatchKeys.gatewayOf(found.difference(), byGateway.size()).stream()
-                        .filter(gateway -> gateway < byGateway.size())
-                        .forEach(gateway -> count(found, byGateway.get(gateway)));
+            Break found = state.breaks().find(++countedBreaks);
+            if (found != null && found.difference().isOfFailuresRow() && countsHere(found)) {
+                sumsOf(found).ifPresent(sums -> count(found, sums));
+                if (found.difference().owner().isEmpty()) {
+                    ownerless.add(found);
+                }
             }
         }
         return facts.size() == FACTS_PER_TURN || countedBreaks < state.breaks().count();
+    }
+
+    /** After a split both shards have a break. Only its owner learns of a withdrawal. */
+    private boolean countsHere(Break found) {
+        return found.difference().owner().isEmpty()
+                ? state.books().ownership().owns(found.subject())
+                : state.breaks().isOpenedHere(found);
+    }
+
+    /** Returns whether the shard that has booked its failure counts it by now. */
+    private boolean dropIfWithdrawn(Break counted) {
+        if (requireNonNull(state.breaks().find(counted.number())).difference().isOfFailuresRow()) {
+            return false;
+        }
+        Movement row = counted.difference().either();
+        sumsOf(counted).ifPresent(sums -> sums.add(row.currency(), -row.net()));
+        return true;
+    }
+
+    private Optional<Sums> sumsOf(Break found) {
+        return MatchKeys.gatewayOf(found.difference(), byGateway.size()).stream()
+                .filter(gateway -> gateway < byGateway.size())
+                .mapToObj(byGateway::get)
+                .findFirst();
     }
 
     private void count(Break found, Sums sums) {

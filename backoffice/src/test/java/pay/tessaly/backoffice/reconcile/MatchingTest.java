@@ -245,6 +245,30 @@ class MatchingTest {
         assertThat(totals.of(1).of("USD")).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unlessAnotherShardBooksThatFailure(boolean isWrittenOff) {
+        upgrade();
+        feeds.getFirst().add(new Settlements.Row(1, failure("op", 5).failedOperation(), ""));
+        feeds.getFirst().add(new Settlements.Row(2, failure("op", 5), ""));
+        pass(30);
+        FailureTotals early = new FailureTotals(state, 1);
+        early.work();
+        if (isWrittenOff) {
+            state.apply(new ReconcileCommand.Resolve(2, Break.Resolution.WRITE_OFF, "n"), nowMs);
+        }
+
+        state.apply(new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), 0)), nowMs);
+
+        assertThat(breaks()).containsExactly("MISSING_IN_LEDGER OPEN", "MISSING_IN_LEDGER MATCHED");
+        assertThat(state.inLedger().of("USD"))
+                .isEqualTo(state.atGateway().of("USD"))
+                .isEqualTo(-5);
+        assertThat(balance(Account.CLEARING)).isEqualTo(5 - Split.MAX_AMOUNT);
+        assertThat(balance(Account.WRITE_OFFS)).isZero();
+        assertFailuresAddUpTo(0, early);
+    }
+
     @Test
     void aPayoutThatFailsAfterAReturnCountsOnceInTheGatewaysBalance() {
         upgrade();

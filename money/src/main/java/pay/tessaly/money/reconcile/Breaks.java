@@ -234,19 +234,19 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         moveFromSuspense(resolved, 1, nowMs);
     }
 
-    /** Closes the break of an unknown row whose money is booked otherwise, and takes back what it has posted. */
+    /** Closes the break of a row whose money is booked otherwise, and takes back what it has posted. */
     void withdraw(int number, Sums cleared, long nowMs) {
         Break found = requireNonNull(find(number));
         Difference row = found.difference();
         if (found.isOpen() || !row.amounts().isEmpty()) {
             moveFromSuspense(found, -1, nowMs);
             moveToSuspense(found, -1, cleared, nowMs);
-            save(found.changed(row.withRow(row.either().as(Movement.Type.UNKNOWN)), Break.Resolution.MATCHED, nowMs));
+            save(found.changed(row.withRow(Failures.asUnknown(row.either())), Break.Resolution.MATCHED, nowMs));
             withdrawals++;
         }
     }
 
-    /** It rises whenever a resolved unknown row may have changed. It isn't saved. */
+    /** It rises whenever a break has been withdrawn. It isn't saved. */
     public int withdrawals() {
         return withdrawals;
     }
@@ -326,9 +326,8 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
     }
 
     /** Whichever shard has its checkout by now. */
-    public @Nullable Break findOpenedHere(int number) {
-        Break found = find(number);
-        return found != null && found.shard() == shard ? found : null;
+    public boolean isOpenedHere(Break found) {
+        return found.shard() == shard;
     }
 
     public int series() {

@@ -57,10 +57,17 @@ record Failures(Reconciliation state) implements Declines.Booker {
                 || state.breaks().lackingRecord(row.failedOperation(), "") != null) {
             return found;
         }
+        return new Difference(Difference.Cause.UNKNOWN_ROW, asUnknown(row), null, found.reference(), "", "");
+    }
+
+    /** The row as one that moves nothing. */
+    static Movement asUnknown(Movement row) {
+        if (!row.type().isFailure()) {
+            return row.as(Movement.Type.UNKNOWN);
+        }
         String detail = "a " + row.type().name().toLowerCase(Locale.ROOT)
                 + " without its operation's reference; if that is a late fact already, the direction is none";
-        var unknown = new Movement(row.id(), Movement.Type.UNKNOWN, row.currency(), row.amount(), row.parent(), detail);
-        return new Difference(Difference.Cause.UNKNOWN_ROW, unknown, null, found.reference(), "", "");
+        return new Movement(row.id(), Movement.Type.UNKNOWN, row.currency(), row.amount(), row.parent(), detail);
     }
 
     /** Returns whether a side that found no match belongs to a failure, and so is no break. */

@@ -161,13 +161,14 @@ public final class Reconciliation implements Encodable {
                 continue;
             }
             Difference found = failures.unknownIfStray(reported);
+            int lastBreak = breaks.count();
             if (found.cause() == Difference.Cause.UNKNOWN_ROW) {
                 breaks.add(found, inLedger, nowMs);
-                if (isBare) {
-                    unknownFailures.await(reported.either(), "", breaks.count());
-                }
             } else if (!keepsDeclines() || !failures.explain(found, nowMs)) {
                 raise(found, nowMs);
+            }
+            if (isBare && breaks.count() > lastBreak) {
+                unknownFailures.await(reported.either(), "", breaks.count());
             }
         }
         progress = advance.progress();
