@@ -6,7 +6,7 @@
 
 **Cause.** Every key and reference of the check had 42 characters, where the protocol allows 128 and 200. An adapter that cuts them short passed too.
 
-**Fix.** The check `lengths` makes each of the five calls twice, with keys and references of full length that differ only in their last character, and searches for each. A first form searched also where the profile promises no bounds, and so failed a sound adapter.
+**Fix.** Every check now uses the longest; see [checked-adapter-mishandles-long-names](checked-adapter-mishandles-long-names.md). The check `lengths` makes each of the five calls twice, with keys and references of full length that differ only in their last character, and searches for each. A first form searched also where the profile promises no bounds, and so failed a sound adapter.
 
 **Cost.** 18 more operations in the gateway's test mode.
 

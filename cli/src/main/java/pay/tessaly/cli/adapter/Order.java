@@ -5,7 +5,7 @@ import pay.tessaly.engine.json.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A request for one operation, under a reference and a key that nothing else has. */
+/** A request for one operation, under a reference and a key that nothing else has. Both are as long as the protocol allows. */
 record Order(String type, String key, ObjectNode body, String currency, String parent) {
     static final int LONGEST_KEY = 128;
     static final int LONGEST_REFERENCE = 200;
@@ -46,8 +46,7 @@ record Order(String type, String key, ObjectNode body, String currency, String p
     }
 
     private static Order of(String type, String currency, String parent) {
-        String reference = "check:" + UUID.randomUUID();
-        return new Order(type, reference, Json.MAPPER.createObjectNode().put("reference", reference), currency, parent);
+        return new Order(type, "", Json.MAPPER.createObjectNode(), currency, parent).named(UUID.randomUUID(), '0');
     }
 
     Order with(String field, Object value) {
@@ -58,15 +57,18 @@ record Order(String type, String key, ObjectNode body, String currency, String p
         return with("metadata", Json.MAPPER.createObjectNode().put(name, value));
     }
 
-    /** With the longest key and reference that the protocol allows. Those of one stem differ only in {@code last}. */
-    Order atFullLength(UUID stem, char last) {
-        String filled = ("check:" + stem + ':').repeat(LONGEST_REFERENCE);
-        return new Order(type, filled.substring(0, LONGEST_KEY - 1) + last, body, currency, parent)
-                .with("reference", filled.substring(0, LONGEST_REFERENCE - 1) + last);
+    /** The keys and references of one stem differ only in {@code last}. */
+    Order named(UUID stem, char last) {
+        return new Order(type, name(stem, LONGEST_KEY, last), body, currency, parent)
+                .with("reference", name(stem, LONGEST_REFERENCE, last));
     }
 
     Order underNewKey() {
-        return new Order(type, "check:" + UUID.randomUUID(), body, currency, parent);
+        return new Order(type, name(UUID.randomUUID(), LONGEST_KEY, '0'), body, currency, parent);
+    }
+
+    private static String name(UUID stem, int length, char last) {
+        return ("check:" + stem + ':' + "x".repeat(length)).substring(0, length - 1) + last;
     }
 
     String path() {

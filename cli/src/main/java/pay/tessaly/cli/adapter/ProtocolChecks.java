@@ -112,8 +112,8 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         List<Order> orders = new ArrayList<>();
         for (int call = 0; call < Sandbox.CALLS; call++) {
             UUID stem = UUID.randomUUID();
-            orders.add(sandbox.order(call, adapter).atFullLength(stem, '1'));
-            orders.add(sandbox.order(call, adapter).atFullLength(stem, '2'));
+            orders.add(sandbox.order(call, adapter).named(stem, '1'));
+            orders.add(sandbox.order(call, adapter).named(stem, '2'));
         }
         orders.forEach(adapter::make);
         if (adapter.profile().promisesBounds()) {

@@ -66,15 +66,7 @@ class CarelessAdapterTest {
     void keysAreTriedOnEveryCall(String path) {
         Adapter adapter = adapter(
                 request -> request.target().equals(path)
-                        ? new Request(
-                                "POST",
-                                path,
-                                Headers.of(
-                                        "authorization",
-                                        "Bearer key",
-                                        "idempotency-key",
-                                        UUID.randomUUID().toString()),
-                                request.body())
+                        ? withKey(request, UUID.randomUUID().toString())
                         : request,
                 answer -> answer);
 
@@ -124,16 +116,10 @@ class CarelessAdapterTest {
     void theLongestKeysAndReferencesMustBeKeptWhole() {
         Adapter shortKeys = adapter(
                 request -> request.method().equals("POST")
-                        ? new Request(
-                                "POST",
-                                request.target(),
-                                Headers.of(
-                                        "authorization",
-                                        "Bearer key",
-                                        "idempotency-key",
-                                        String.valueOf(request.headers().get("idempotency-key"))
-                                                .replaceAll("(.{127}).+", "$1")),
-                                request.body())
+                        ? withKey(
+                                request,
+                                String.valueOf(request.headers().get("idempotency-key"))
+                                        .replaceAll("(.{127}).+", "$1"))
                         : request,
                 answer -> answer);
         Adapter shortReferences =
@@ -146,6 +132,30 @@ class CarelessAdapterTest {
                         .lengths()
                         .verdict())
                 .isEqualTo(Finding.Verdict.PASSED);
+    }
+
+    @Test
+    void everyOtherCheckUsesThemToo() {
+        Adapter dropsLongKeys = adapter(
+                request ->
+                        String.valueOf(request.headers().get("idempotency-key")).length() > 127
+                                ? withKey(request, UUID.randomUUID().toString())
+                                : request,
+                answer -> answer);
+        Adapter cutsItsFeed = adapter(request -> request, answer -> answer.replaceAll("(,check:[^,]{193})[^,]+", "$1"));
+
+        assertThatThrownBy(new ProtocolChecks(dropsLongKeys, sandbox)::idempotency)
+                .hasMessageContaining("8 operations");
+        assertThatThrownBy(new ProtocolChecks(cutsItsFeed, sandbox)::settlements)
+                .hasMessageContaining("differs");
+    }
+
+    private static Request withKey(Request request, String key) {
+        return new Request(
+                "POST",
+                request.target(),
+                Headers.of("authorization", "Bearer key", "idempotency-key", key),
+                request.body());
     }
 
     @Test
