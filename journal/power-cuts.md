@@ -11,4 +11,6 @@ each node's file system down instead. Builds that skip syncs show that its audit
 
 One run of 7e278433, on six busy cores, had three cuts of one node and three of all. It kept every promise, with 72,176 checkouts accepted.
 
+Two runs of 0.4, on four busy cores, had seven cuts of one node and five of all between them. They kept every promise, with 83,839 and 87,353 checkouts accepted.
+
 At this rate RocksDB writes no table, so each start rebuilds the indexes.

@@ -1,6 +1,6 @@
 # audit-stalls-after-shrink
 
-**Found by** a model's reading of this project's manual and journal. One cause of delay is fixed. The rest is **open**, and **no test shows it**.
+**Found by** a model's reading of this project's manual and journal. One cause of delay is fixed. The size of those runs can explain the rest, by the measurements below. The runs weren't repeated, so it stays **open**, and **no test shows it**.
 
 **How it showed.** Twice, on separate machines, a cluster grew from 3 nodes to 24, took 80,000 checkouts a second for 40 s, and shrank to 3. Neither audit had finished four minutes after the load, so neither run's answers were checked.
 
@@ -20,7 +20,21 @@ Now it takes a live node whenever there is one. `NodesTest` holds that. The dril
 **A wrong guess.** A machine that is gone may be silent, where a stopped process refuses at once. With 21 of 24 addresses that accept connections and never answer, a sale of 300 a second for 30 s
 had its report 11 s after the load, against 14 s with only the three live ones. The load's probes keep such addresses out of the audit.
 
-**What is left.** That doesn't explain four minutes. The likeliest cause is size: three machines had to serve a read of each of several million checkouts, and their entries, and [audits at such rates](../../docs/scaling.md#more-machines) were cut off without a shrink too.
-That is a guess, and checking it needs those machines.
+**How it grows.** Three nodes of 0.4 with 12 checkout and 12 ledger shards played `sale.json`. They, the gateway and the load shared four cores of a busy machine. Two of the runs grew to six nodes, split to 96 checkout shards and shrank to three,
+all under the load, which had 24 URLs. Each row is one run, and every audit was clean. The first time may be up to a second short.
 
-**What to do.** Run `tpay verify` and `tpay reconcile` after a shrink, and give the audit of a large run more time.
+| Checkouts | Grown and shrunk | Reading each id again | The gateway's record and the journal | Both, for a checkout | The nodes' CPU, for a checkout |
+| --- | --- | --- | --- | --- | --- |
+| 54,000 | No | 0.3 s | 4.3 s | 84 µs | 100 µs |
+| 217,000 | No | 5.5 s | 7.2 s | 58 µs | 54 µs |
+| 457,000 | No | 12.2 s | 29.1 s | 90 µs | 72 µs |
+| 54,000 | Yes | 0.8 s | 4.5 s | 98 µs | 178 µs |
+| 217,000 | Yes | 5.2 s | 15.8 s | 97 µs | 147 µs |
+
+So the time is about in proportion to the checkouts. After a shrink the nodes use two or three times the CPU, probably since they keep eight times the shards. The two runs had over 5 million checkouts each: 80,000 a second for 40 s, and 10,000 while they grew and shrank.
+At 97 µs that is eight minutes, and they were given four. They had three times the cores for their nodes, but [audits at such rates](../../docs/scaling.md#more-machines) were cut off without a shrink too.
+
+**No wait is endless.** The last reading of ids has 2,048 reads open, and gives up 20 s after its last answer once every checkout is overdue. A read of the books is retried for 30 s. Totals are compared again for 120 s at most, and only while the journal grows.
+Each reader of the journal has ledger shards of its own, so nothing is read twice. It asks for one page at a time, so that part has as many reads open as there are ledger shards, at most, whatever the size of the run. A shrink changes none of these.
+
+**What to do.** Run `tpay verify` and `tpay reconcile` after a shrink, and allow the audit about two minutes for each million checkouts.

@@ -7,6 +7,20 @@
 **Cause.** Unknown. All the nodes shared one machine and one disk, and a wiped node's copy isn't paced. With one replica of three rebuilding, every commit needs both of the others, so a pause of either, or of that disk, stops every shard. That is a guess.
 
 **What we tried.** Three simulated nodes sold 100 a second, and one was wiped after 25 s. In three seeds nothing was refused, and the longest time without an accepted checkout was 90 ms.
-Its history was tiny, and simulated nodes share no disk, so this shows only that the protocol has no such pause of its own. We didn't repeat the run of 21 GB. A test that stalled the disks itself would show nothing about this bug, so there is none.
+Its history was tiny, and simulated nodes share no disk, so this shows only that the protocol has no such pause of its own. A test that stalled the disks itself would show nothing about this bug, so there is none.
+
+**Measured again,** with 0.4 and a tenth of the history: `LARGE_ORDERS=1 HISTORY_MB=2000 scripts/drill.sh rebuild 300` on four cores, beside a probe that synced a file on the same disk up to 50 times a second.
+The drill kills the node, deletes its folder and starts it at one moment, so for this run they were 10 and 8 s apart. Nothing was refused, and the audit was clean.
+
+| Step | A submit's p99 in the worst second | The probe's slowest sync |
+| --- | --- | --- |
+| The ten seconds before | 30 ms | 14 ms |
+| The node is killed, and its shards elect leaders | 733 ms | 15 ms |
+| Its 2 GB are deleted | 18 ms | 13 ms |
+| It copies them, in 20 s | 111 ms, and 434 ms as it ends | 39 ms |
+
+The longest pause is the kill's, which in the first run fell together with the start of the copy. That may be what was seen, on a machine with a load average near 40, but we can't tell.
+
+**A wrong guess, on this disk.** Three writers that synced 4 MiB at a time, as a copy does, wrote 5 GB in 9 s, and the probe's slowest sync was 19 ms. Deleting those files made it 49 ms at most. The run of 21 GB wasn't repeated.
 
 **What to do.** Give each node a disk of its own, and repeat refused requests, as the clients do.
