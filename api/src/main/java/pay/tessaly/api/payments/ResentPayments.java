@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
@@ -51,7 +52,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         ifUnknown(
                 exchange,
                 shard,
-                submit.id(),
+                findOrAdmit(exchange, submit.id(), order),
                 asNew,
                 () -> search(exchange, authorization, hold -> hold.isFor(order.total(), order.currency()), asNew, _ -> {
                     var resent = new RestorationCommand.Resubmit(submit.id(), order);
@@ -81,7 +82,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         ifUnknown(
                 exchange,
                 shard,
-                Saga.key(ref.owner(), ref.part()),
+                findOrAdmit(exchange, Saga.key(ref.owner(), ref.part()), null),
                 asNew,
                 () -> search(exchange, ref, shown -> hasTermsOf(transfer, shown), ifUntraced, ifShown));
     }
@@ -89,7 +90,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
     /** Like {@link Exchange#write}. What remains may have grown since, so its trace is that of its parts. */
     public void write(Exchange exchange, Shard shard, CheckoutCommand.RefundAll all, Consumer<Decoder> then) {
         Runnable asNew = () -> exchange.write(shard, all, then);
-        ifUnknown(exchange, shard, FullRefund.key(all.checkout(), all.id()), asNew, () -> {
+        ifUnknown(exchange, shard, find(FullRefund.key(all.checkout(), all.id())), asNew, () -> {
             exchange.requireLevel(FeatureLevel.V0_4);
             exchange.read(shard, new Query.Find(all.checkout(), Query.Until.KNOWN, 0), saved -> {
                 Order order = Checkout.read(all.checkout(), saved).order();
@@ -147,7 +148,19 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                         shown.traceStatus() == Trace.Status.SUCCEEDED ? shown.id() : "");
     }
 
-    private static void ifUnknown(Exchange exchange, Shard shard, String key, Runnable ifKnown, Runnable ifUnknown) {
+    /** After the resume, searches for requests that are then refused would use up the gateway's rate limit. */
+    private static Query findOrAdmit(Exchange exchange, String key, @Nullable Order order) {
+        return RecoveryStage.of(exchange.placement()) == RecoveryStage.SEARCHING
+                        && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)
+                ? new Query.FindOrAdmit(key, order)
+                : find(key);
+    }
+
+    private static Query find(String key) {
+        return new Query.Find(key, Query.Until.NOW, 0);
+    }
+
+    private static void ifUnknown(Exchange exchange, Shard shard, Query find, Runnable ifKnown, Runnable ifUnknown) {
         if (RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
             ifKnown.run();
             return;
@@ -156,7 +169,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 .router()
                 .read(
                         shard.id(),
-                        new Query.Find(key, Query.Until.NOW, 0),
+                        find,
                         0,
                         answer ->
                                 exchange.run(() -> (verdict(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));

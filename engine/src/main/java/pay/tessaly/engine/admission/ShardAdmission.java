@@ -1,5 +1,8 @@
 package pay.tessaly.engine.admission;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
@@ -16,6 +19,9 @@ public final class ShardAdmission {
     /** With distant replicas or slow disks, commits may always look slow, so background work slows to a step in this time. */
     private static final long SLOW_STEP_MS = 1000;
 
+    /** After this long the work is no longer counted on, and is asked about again. */
+    private static final long AHEAD_MS = 2000;
+
     /** The hard caps of one kind of shard. */
     @FunctionalInterface
     public interface MemoryCaps {
@@ -29,6 +35,10 @@ public final class ShardAdmission {
     private final GatewayCapacity gateway;
     private final ToIntFunction<String> placeOf;
     private final MemoryCaps caps;
+
+    /** Until when each saga that was admitted ahead of its write may start. The oldest comes first. */
+    private final Map<String, Long> admittedAhead = new LinkedHashMap<>();
+
     private long nextSlowStepMs = Long.MIN_VALUE;
 
     /** @param placeOf which of several gateways serves a checkout or a seller */
@@ -41,7 +51,29 @@ public final class ShardAdmission {
         this.caps = caps;
     }
 
+    /** Asks about a saga whose write has to wait for a request to the gateway. Asked twice, admission would give all room to first askers. */
+    public @Nullable Answer ahead(String key, Supplier<@Nullable Answer> ask) {
+        admittedAhead.remove(key);
+        for (var each = admittedAhead.values().iterator(); each.hasNext() && each.next() <= loop.nowMs(); ) {
+            each.remove();
+        }
+        Answer refusal = ask.get();
+        if (refusal == null) {
+            admittedAhead.put(key, loop.nowMs() + AHEAD_MS);
+        }
+        return refusal;
+    }
+
+    /** Whether this saga has just been admitted {@link #ahead}. That counts once. */
+    public boolean redeem(String key) {
+        Long untilMs = admittedAhead.isEmpty() ? null : admittedAhead.remove(key);
+        return untilMs != null && loop.nowMs() < untilMs;
+    }
+
     public @Nullable Answer checkout(String id, Order order) {
+        if (redeem(id)) {
+            return null;
+        }
         long timeoutMs = order.manualCapture() ? GatewayCapacity.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order);
         String crowded = order.threeDSecure() == null ? null : gateway.whyCrowded(captures, timeoutMs, loop.nowMs());

@@ -129,6 +129,7 @@ public final class LedgerLeader extends SagaLeader {
                     Query.Cut _,
                     Query.Brief _,
                     Query.Refused _,
+                    Query.FindOrAdmit _,
                     Query.OfRecovery _,
                     Query.Settle _ -> Verdict.NOT_FOUND;
         };

@@ -19,6 +19,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.GatewayCall;
@@ -115,11 +116,23 @@ public abstract class SagaLeader implements LeaderRole {
             return null;
         }
         Answer paused = refusalIfPaused(key);
-        return paused != null
-                ? paused
-                : context.shard().kind().equals(ShardKinds.CHECKOUT)
-                        ? admission.refunds(Saga.ownerOf(key), 1)
-                        : admission.payout(Saga.ownerOf(key));
+        return paused != null || admission.redeem(key) ? paused : admitTransfer(key);
+    }
+
+    private @Nullable Answer admitTransfer(String key) {
+        return context.shard().kind().equals(ShardKinds.CHECKOUT)
+                ? admission.refunds(Saga.ownerOf(key), 1)
+                : admission.payout(Saga.ownerOf(key));
+    }
+
+    /** Only the verdict is given. */
+    private Answer findOrAdmit(String key, @Nullable Order order) {
+        if (sagas.find(key) != null) {
+            return Answer.ok(Verdict.OK::writeReply);
+        }
+        Answer refusal =
+                admission.ahead(key, () -> order == null ? admitTransfer(key) : admission.checkout(key, order));
+        return refusal != null ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
     }
 
     @Nullable
@@ -145,6 +158,8 @@ public abstract class SagaLeader implements LeaderRole {
             } else {
                 reply.accept(doubt);
             }
+        } else if (query instanceof Query.FindOrAdmit find) {
+            reply.accept(findOrAdmit(find.key(), find.order()));
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else if (query instanceof Query.Cut cut) {

@@ -2,6 +2,7 @@ package pay.tessaly.engine.query;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -11,6 +12,7 @@ import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -43,6 +45,13 @@ public sealed interface Query extends Encodable {
     }
 
     record Find(String key, Until until, long holdMs) implements Query {}
+
+    /**
+     * Finds a saga. If there is none, its work is refused now, or admitted for a write that follows shortly. Since V0_4.
+     *
+     * @param order null for a refund or payout
+     */
+    record FindOrAdmit(String key, @Nullable Order order) implements Query {}
 
     /** Gives a checkout once this seller's leg has ended, or the time is up. */
     record AwaitLeg(String checkout, String seller, long holdMs) implements Query, Predicate<Saga> {
@@ -97,6 +106,12 @@ public sealed interface Query extends Encodable {
         switch (this) {
             case Find(String key, Until until, long holdMs) ->
                 out.number(0).text(key).choice(until).number(holdMs);
+            case FindOrAdmit(String key, Order order) -> {
+                out.number(43).text(key).flag(order != null);
+                if (order != null) {
+                    order.write(out);
+                }
+            }
             case AwaitLeg(String checkout, String seller, long holdMs) ->
                 out.number(80).text(checkout).text(seller).number(holdMs);
             case SellerTotals(String seller, String currency) ->
@@ -125,6 +140,7 @@ public sealed interface Query extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
+            case 43 -> new FindOrAdmit(in.text(), in.flag() ? Order.read(in) : null);
             case 80 -> new AwaitLeg(in.text(), in.text(), in.number());
             case 1 -> new SellerTotals(in.text(), in.text());
             case 21 -> new OfFinance(FinanceQuery.read(in));

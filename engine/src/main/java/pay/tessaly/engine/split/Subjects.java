@@ -35,6 +35,7 @@ public final class Subjects {
     public static @Nullable String of(Query query) {
         return switch (query) {
             case Query.Find find -> find.key();
+            case Query.FindOrAdmit find -> find.key();
             case Query.Trace trace -> trace.key();
             case Query.Settle settle -> settle.asked().ref().owner();
             case Query.Refused refused -> refused.refusal().ref().owner();
