@@ -10,6 +10,6 @@
 
 **What failed.** A lower floor alone left 4 of 280 refunds late, by bad luck in their retries. Applied to every service that refuses alone, it would also have let a few refunds that are always refused keep all others out.
 
-**Cost.** Such refunds get 429 sooner. Each accepted one took 8.5 calls. A burst that comes before the first refusals is still accepted at the slow start's 30 a second.
+**Cost.** Such refunds get 429 sooner. Each accepted one took 8.5 calls. [A burst that comes before the first refusals](burst-of-refunds-ends-late.md) is still accepted at the slow start's 30 a second.
 
 **Test.** `StuckPaymentsTest.refundsAreAcceptedOnlyAsFastAsTheirOwnLimitTakesThem`.

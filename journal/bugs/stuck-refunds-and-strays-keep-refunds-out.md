@@ -2,10 +2,14 @@
 
 **Found by** a model-run test of the fixes to admission.
 
-**How it shows.** 45 refunds get 503 for good, and one in ten of the others gets a stray 503. Two thirds of new refunds then get 429. No money moves wrongly.
+**How it showed.** 45 refunds got 503 for good, and one in ten of the others got a stray 503. Two thirds of new refunds then got 429. No money moved wrongly.
 
-**Cause.** The fix of [limited-refunds-wait-minutes](limited-refunds-wait-minutes.md) caused it. A stray refusal that is then taken makes the service count as slow, which allows six open calls on a node, and the stuck ones fill those.
+**Cause.** There were two. Since the fix of [limited-refunds-wait-minutes](limited-refunds-wait-minutes.md), one stray refusal that was then taken made the service count as slow. That allows six open calls on a node, and the stuck ones filled those.
+And at a node without checkouts, the stuck calls' refusals brought a rate limit, whose turns they then took. We had seen only the first, and the test still failed once that was fixed.
 
-**It is open,** and no fix has been tried. That fix stays, since refunds that were accepted and then waited for minutes are worse than a refusal.
+**Fix.** A service is slow only if it refuses 1.5 requests for each call that it takes. A call's first refusal counts at once and the rest only once it is taken, so a stuck one counts once.
+From its fifth request on, a call's refusals lower no limit while the service takes new calls.
 
-**Test.** `StuckPaymentsTest.refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays` is expected to fail.
+**Cost.** A burst of calls that are all stuck still looks like a slow service, and can keep others out for 5 s, or for 30 s if a stray comes in the same seconds.
+
+**Test.** `StuckPaymentsTest.refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays`.

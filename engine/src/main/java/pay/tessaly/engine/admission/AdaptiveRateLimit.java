@@ -69,6 +69,10 @@ final class AdaptiveRateLimit {
     private double capacityPerS = Double.POSITIVE_INFINITY;
     private double strayShare;
     private double usualShare;
+
+    /** How many calls that share rests on. */
+    private double usualCalls = STRAY_MEMORY_CALLS;
+
     private long trialAfterMs = FIRST_TRIAL_MS;
     private long sinceSwitchMs;
 
@@ -176,7 +180,8 @@ final class AdaptiveRateLimit {
         if (refusedNow > 0 && isOn() && (sent.perS() > IN_USE * perS || perS < LOW_PER_S)) {
             seemsFull();
         }
-        usualShare += (refusedNow - usualShare * sentNow) / Math.max(STRAY_MEMORY_CALLS, sentNow);
+        usualCalls = Math.min(STRAY_MEMORY_CALLS, usualCalls + sentNow);
+        usualShare += (refusedNow - usualShare * sentNow) / Math.max(usualCalls, sentNow);
         if (isOn()) {
             adjust(answeredNow, refusedNow, Math.min(OVERLOAD_SHARE, BASE_SHARE + SHARE_PER_WAIT_S * waitS));
             sample(sentNow, refusedNow);
@@ -188,6 +193,10 @@ final class AdaptiveRateLimit {
             }
         } else {
             strayShare = Math.min(strayShare, STRAY_MARGIN * usualShare);
+            if (strayShare > 0 && jointTrial.hasShownStrays(sent.perS())) {
+                // The few calls under a low limit gave only a rough share, and too low a one brings the limit back.
+                strayShare = Math.clamp(usualShare, strayShare, MAX_STRAY_SHARE);
+            }
             if (refusedNow > 0 && isOverloaded()) {
                 impose();
             }
@@ -207,6 +216,7 @@ final class AdaptiveRateLimit {
         seemsFull();
         // Nor may what was refused without the limit pass for strays when it is next lifted.
         usualShare = 0;
+        usualCalls = SAMPLE_CALLS;
         reference = null;
         startSample();
     }

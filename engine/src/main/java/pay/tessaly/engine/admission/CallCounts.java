@@ -3,7 +3,6 @@ package pay.tessaly.engine.admission;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -34,8 +33,11 @@ public final class CallCounts {
     /** The priorities of services that have refused a call for a reason of their own. */
     final Set<Priority> refusingAlone = EnumSet.noneOf(Priority.class);
 
-    /** The services that refuse alone, and have taken a call that they refused before. */
-    final Set<Service> slow = new HashSet<>();
+    /** The services that refuse many calls and have taken one, and whether they had refused that too. */
+    final Map<Service, Boolean> taking = new HashMap<>();
+
+    /** By priority, the refusals of first requests, and a call's later ones once it is taken. So one that is always refused counts once. */
+    final int[] telling = new int[Priority.OPERATIONS.size()];
 
     int checkoutsTaken;
     int checkoutsRefused;
@@ -90,8 +92,15 @@ public final class CallCounts {
         answered(tookMs);
     }
 
-    public void provedSlow(Service service) {
-        slow.add(service);
+    /** The first request of a void, refund or payout was refused. This is besides the other counts. */
+    public void refusedFirst(Priority priority) {
+        telling[priority.ordinal()]++;
+    }
+
+    /** A service that refuses many calls has taken one, at this request. */
+    public void tookAmongRefusals(Service service, int requests) {
+        telling[service.priority().ordinal()] += Math.max(0, requests - 2);
+        taking.merge(service, requests > 1, Boolean::logicalOr);
     }
 
     /** An authorization or a capture was taken or refused. This is besides the other counts. */

@@ -13,11 +13,14 @@ final class CheckoutRefusals {
 
     private static final double STRAY_SHARE = 0.04;
 
+    /** A limit shows nothing of checkouts until they have made this many calls under it. */
+    private static final int MIN_CALLS_UNDER_LIMIT = 8;
+
     private static final long TAKEN_TELLS_FOR_MS = 10_000;
     private static final long REFUSED_TELLS_FOR_MS = 60_000;
 
     /** A service that is refused less often than this gets through, and holds nothing up. */
-    private static final double MIN_OWN_SHARE = 0.25;
+    static final double MIN_OWN_SHARE = 0.25;
 
     /** Strays often come close together by chance. These many deviations above their usual share are no chance. */
     private static final double DEVIATIONS = 3;
@@ -32,6 +35,14 @@ final class CheckoutRefusals {
     private volatile long takenUntilMs = Long.MIN_VALUE;
     private volatile long refusedUntilMs = Long.MIN_VALUE;
     private double usualShare;
+
+    /** Since the node's limit was last off. */
+    private long callsUnderLimit;
+
+    private long refusedUnderLimit;
+
+    /** The share that was taken for strays. It stays fixed, or an overload would pass for more of them. */
+    private double strayShare;
 
     /** Until then, refusals that chance explains are strays. */
     private long straysUntilMs = Long.MIN_VALUE;
@@ -48,8 +59,11 @@ final class CheckoutRefusals {
             takenUntilMs = nowMs + TAKEN_TELLS_FOR_MS;
         }
         int callsNow = takenNow + refusedNow;
+        callsUnderLimit += callsNow;
+        refusedUnderLimit += refusedNow;
         usualShare += (refusedNow - usualShare * callsNow) / Math.max(USUAL_OVER_CALLS, callsNow);
-        double mostStrays = nowMs < straysUntilMs ? mostByChance() : Math.max(STRAY_CALLS, STRAY_SHARE * calls.count());
+        double mostStrays =
+                nowMs < straysUntilMs ? mostByChance(strayShare) : Math.max(STRAY_CALLS, STRAY_SHARE * calls.count());
         if (refusedNow > 0 && refused.count() > mostStrays) {
             refusedUntilMs = nowMs + REFUSED_TELLS_FOR_MS;
         }
@@ -58,20 +72,29 @@ final class CheckoutRefusals {
         }
     }
 
-    private double mostByChance() {
-        double expected = Math.max(STRAY_SHARE, usualShare) * calls.count();
+    /** The node has no limit. */
+    void unlimited() {
+        callsUnderLimit = 0;
+        refusedUnderLimit = 0;
+    }
+
+    private double mostByChance(double share) {
+        double expected = Math.max(STRAY_SHARE, share) * calls.count();
         return STRAY_CALLS + expected + DEVIATIONS * Math.sqrt(expected);
     }
 
     /** A low limit has left a service refused this often. Returns whether that newly shows the checkouts' refusals to be strays. */
     boolean takeForStrays(double refusedShare, long nowMs) {
+        double share = Math.max(usualShare, (double) refusedUnderLimit / Math.max(1, callsUnderLimit));
         if (nowMs >= refusedUntilMs
+                || callsUnderLimit < MIN_CALLS_UNDER_LIMIT
                 || nowMs >= takenUntilMs
-                || refusedShare < Math.max(MIN_OWN_SHARE, TIMES_USUAL * usualShare)
-                || refused.count() > mostByChance()) {
+                || refusedShare < Math.max(MIN_OWN_SHARE, TIMES_USUAL * share)
+                || refused.count() > mostByChance(usualShare)) {
             return false;
         }
         refusedUntilMs = Long.MIN_VALUE;
+        strayShare = share;
         straysUntilMs = nowMs + REFUSED_TELLS_FOR_MS;
         return true;
     }

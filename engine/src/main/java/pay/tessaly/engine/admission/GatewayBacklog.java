@@ -25,7 +25,16 @@ final class GatewayBacklog {
     /** It settles few calls, so its pace is taken over a longer time. */
     private static final double SLOW_PACE_WINDOW_MS = 5000;
 
+    /** A service is slow only if it refuses more than this, beyond a few calls, for each that it takes. Strays don't. */
+    private static final double SLOW_REFUSALS_PER_CALL = 1.5;
+
+    private static final double STRAY_REFUSALS = 3;
+
     private static final long ALONE_FOR_MS = 30_000;
+
+    /** One that has taken only new calls may just refuse certain ones for good. In this time a slow one takes one of those. */
+    private static final long SUSPECT_FOR_MS = 5000;
+
     private static final double PEAK_WINDOW_MS = 100_000;
     private static final int AVERAGE_OVER_CALLS = 50;
 
@@ -36,11 +45,12 @@ final class GatewayBacklog {
 
     private final List<DecayingRate> settledOf = rateOfEach(1000);
     private final List<DecayingRate> settledLonger = rateOfEach(SLOW_PACE_WINDOW_MS);
+    private final List<DecayingRate> tellingRefusals = rateOfEach(1000);
 
     /** By priority, for how much longer the pace of other calls says nothing of it. */
     private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
 
-    /** For how much longer each service counts as slow: it refuses alone, but isn't down. */
+    /** For how much longer each service counts as slow: it refuses most calls, but isn't down. */
     private final Map<Service, Long> slowForMs = new HashMap<>();
 
     private final DecayingRate settled = new DecayingRate(1000);
@@ -56,6 +66,7 @@ final class GatewayBacklog {
     void pass(long elapsedMs) {
         settledOf.forEach(each -> each.pass(elapsedMs));
         settledLonger.forEach(each -> each.pass(elapsedMs));
+        tellingRefusals.forEach(each -> each.pass(elapsedMs));
         Arrays.setAll(aloneForMs, each -> aloneForMs[each] - elapsedMs);
         slowForMs.replaceAll((_, leftMs) -> leftMs - elapsedMs);
         slowForMs.values().removeIf(leftMs -> leftMs <= 0);
@@ -73,15 +84,27 @@ final class GatewayBacklog {
             reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]);
             settledOf.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
             settledLonger.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
+            tellingRefusals.get(each.ordinal()).add(counts.telling[each.ordinal()]);
             if (counts.refusingAlone.contains(each)) {
                 aloneForMs[each.ordinal()] = ALONE_FOR_MS;
             }
         }
-        counts.slow.forEach(each -> slowForMs.put(each, ALONE_FOR_MS));
+        counts.taking.forEach((service, hadRefusedIt) -> {
+            if (isOftenRefused(service.priority())) {
+                slowForMs.merge(service, hadRefusedIt ? ALONE_FOR_MS : SUSPECT_FOR_MS, Math::max);
+            }
+        });
         settled.add(counts.settled);
         peakSettled.set(Math.max(peakSettled.perS(), settled.perS()));
         latencyS +=
                 (counts.answerMs / 1000.0 - latencyS * counts.answered) / Math.max(AVERAGE_OVER_CALLS, counts.answered);
+    }
+
+    private boolean isOftenRefused(Priority priority) {
+        return tellingRefusals.get(priority.ordinal()).count()
+                > STRAY_REFUSALS
+                        + SLOW_REFUSALS_PER_CALL
+                                * settledOf.get(priority.ordinal()).count();
     }
 
     void reserve(Priority priority, int calls) {

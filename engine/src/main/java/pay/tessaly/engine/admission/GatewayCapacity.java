@@ -56,6 +56,7 @@ public final class GatewayCapacity {
     private final TokenBucket shareTokens = new TokenBucket();
     private final TokenBucket expiryTokens = new TokenBucket();
     private final TokenBucket crowdTokens = new TokenBucket();
+    private final RunPace runPace = new RunPace();
     private final Crowd crowd = new Crowd();
     private long updatedMs;
     private boolean draining;
@@ -116,6 +117,10 @@ public final class GatewayCapacity {
         advance(nowMs);
         backlog.add(counts);
         callTokens.take(-counts.unsent);
+        runPace.refused(counts.telling[Priority.PAYOUT.ordinal()]);
+        if (!limit.isOn()) {
+            checkoutRefusals.unlimited();
+        }
         checkoutRefusals.observe(counts.checkoutsTaken, counts.checkoutsRefused, nowMs);
         if (!counts.refusingAlone.isEmpty()) {
             checkoutRefusals.keepVerdict(nowMs);
@@ -135,6 +140,11 @@ public final class GatewayCapacity {
         return checkoutRefusals.areFarBelow(refusedShare, nowMs);
     }
 
+    /** Whether a service that refuses this share of its calls refuses many, though the node has a limit. */
+    public boolean refusesDespiteLimit(double refusedShare) {
+        return limited && refusedShare >= CheckoutRefusals.MIN_OWN_SHARE;
+    }
+
     private synchronized void liftIfVain(double refusedShare, long nowMs) {
         advance(nowMs);
         boolean isLow = limit.learnedPerS() < VAIN_PER_S
@@ -145,7 +155,7 @@ public final class GatewayCapacity {
         }
     }
 
-    /** Whether a service that refuses alone has lately taken calls that it refused before. */
+    /** Whether a service has lately refused most calls, but taken some. */
     public synchronized boolean isSlow(Service service) {
         return backlog.isSlow(service.priority(), service.place());
     }
@@ -164,6 +174,7 @@ public final class GatewayCapacity {
             bursts.pass(elapsedMs);
             checkoutRefusals.pass(elapsedMs);
             backlog.pass(elapsedMs);
+            runPace.pass(elapsedMs, limit.learnedPerS());
             publish();
         }
         callTokens.refill(limit.perS(), elapsedMs);
@@ -243,7 +254,13 @@ public final class GatewayCapacity {
         if (goesByPace(priority)) {
             spare = Math.min(spare, backlog.window(priority, MAX_WAIT_S / 2));
         }
+        if (priority == Priority.PAYOUT && !limit.isOn()) {
+            spare = Math.min(spare, runPace.room());
+        }
         int granted = Math.clamp((long) spare, 0, wanted);
+        if (priority == Priority.PAYOUT) {
+            runPace.take(granted);
+        }
         if (granted == 0 && priority == Priority.VOID && limit.isOn() && expiryTokens.hasToken()) {
             granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.learnedPerS()));
             expiryTokens.take(granted);

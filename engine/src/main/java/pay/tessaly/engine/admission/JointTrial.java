@@ -75,6 +75,11 @@ final class JointTrial {
         }
     }
 
+    /** It speaks only for a node that sends so little that later trials would show an overload. */
+    boolean hasShownStrays(double sentPerS) {
+        return evidence <= STRAYS_EVIDENCE && sentPerS < MAX_PER_S;
+    }
+
     /** Of the calls before the latest trial. */
     double takenShare() {
         return 1 - shareBefore;

@@ -37,6 +37,9 @@ public final class GatewayScheduler {
     /** A void or reversal that has been declined this often ranks with the polls. */
     private static final int PROMPT_ATTEMPTS = 8;
 
+    /** A call that is still refused at this request, while new ones are taken, is refused for its own sake. */
+    private static final int STUCK_REQUESTS = 5;
+
     /** A call that has made this many requests has waited about 15 s. */
     private static final int UNLUCKY_REQUESTS = 9;
 
@@ -202,6 +205,10 @@ public final class GatewayScheduler {
         meters.called(gatewayResult.result(), tookMs);
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, tookMs);
+            if (first && askedOf(inFlightCall).priority().isTransfer()) {
+                counts().refusedFirst(Priority.of(inFlightCall.kind));
+                refusing.answeredFirst(askedOf(inFlightCall), true);
+            }
             hurryIfUnlucky(inFlightCall, retryAfterMs);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
@@ -219,6 +226,9 @@ public final class GatewayScheduler {
             }
             if (!refusing.isEmpty() && inFlightCall.showsServiceUp(gatewayResult)) {
                 noteIfSlow(inFlightCall, gatewayResult);
+                if (first) {
+                    refusing.answeredFirst(askedOf(inFlightCall), false);
+                }
                 // An error frees the calls that wait, but a service that makes nothing may well be down.
                 int refusals = refusing.took(askedOf(inFlightCall));
                 counts().refused(gatewayResult.isOperation() ? refusals : 0);
@@ -232,14 +242,14 @@ public final class GatewayScheduler {
         }
     }
 
-    /** A service that is down takes nothing, and one that refuses certain calls never takes those. */
+    /** A service that is down takes nothing. A node without checkouts can't tell whose limit it meets, and sets its own. */
     private void noteIfSlow(InFlightCall inFlightCall, GatewayResult answer) {
         Service asked = askedOf(inFlightCall);
+        double share = refusing.refusedShare(asked);
         if (asked.priority().isTransfer()
                 && answer.isOperation()
-                && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED
-                && capacity.refusesAlone(refusing.refusedShare(asked), loop.nowMs())) {
-            counts().provedSlow(asked);
+                && (capacity.refusesAlone(share, loop.nowMs()) || capacity.refusesDespiteLimit(share))) {
+            counts().tookAmongRefusals(asked, inFlightCall.progress().requests());
         }
     }
 
@@ -261,20 +271,28 @@ public final class GatewayScheduler {
         }
         if (!mayBeDownAlone(inFlightCall)) {
             counts().refused(1);
-        } else if (refusedBy(askedOf(inFlightCall), tookMs) && !inFlightCall.isPending()) {
+        } else if (refusedBy(inFlightCall, askedOf(inFlightCall), tookMs) && !inFlightCall.isPending()) {
             move(inFlightCall, State.OVERDUE);
         }
     }
 
     /** Returns whether the service is down. One gateway of several that refuses checkouts is at its rate limit, or down. */
-    private boolean refusedBy(Service service, long tookMs) {
+    private boolean refusedBy(InFlightCall inFlightCall, Service service, long tookMs) {
         boolean alone = service.priority() != Priority.AUTHORIZATION
                 && service.priority() != Priority.CAPTURE
-                && capacity.refusesAlone(refusing.refusedShare(service), loop.nowMs());
+                && isRefusedAlone(inFlightCall, service);
         if (alone) {
             counts().refusedAlone(service.priority(), tookMs);
         }
         return refusing.refused(service, alone);
+    }
+
+    /** Whether the call's latest refusal was for a reason other than the gateway's rate. */
+    private boolean isRefusedAlone(InFlightCall inFlightCall, Service service) {
+        return capacity.refusesAlone(refusing.refusedShare(service), loop.nowMs())
+                || (service.priority().isTransfer()
+                        && inFlightCall.progress().requests() >= STUCK_REQUESTS
+                        && refusing.takesNewCalls(service));
     }
 
     /** For a request that belongs to no open call, and that its maker paces. */

@@ -43,6 +43,9 @@ final class RefusingServices {
     /** Only of those that have refused lately. */
     private final Map<Service, Double> shares = new HashMap<>();
 
+    /** How many calls in a row each has refused at their first request. */
+    private final Map<Service, Integer> firstRefusals = new HashMap<>();
+
     RefusingServices(Loop loop, Consumer<InFlightCall> release) {
         this.loop = loop;
         this.release = release;
@@ -54,6 +57,19 @@ final class RefusingServices {
 
     double refusedShare(Service service) {
         return shares.getOrDefault(service, 0.0);
+    }
+
+    void answeredFirst(Service service, boolean refused) {
+        if (refused) {
+            firstRefusals.merge(service, 1, Integer::sum);
+        } else {
+            firstRefusals.remove(service);
+        }
+    }
+
+    /** Whether it took one of the last two new calls at once. */
+    boolean takesNewCalls(Service service) {
+        return firstRefusals.getOrDefault(service, 0) < 2;
     }
 
     /**

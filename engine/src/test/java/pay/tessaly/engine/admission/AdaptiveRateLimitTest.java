@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes with more to send than the gateway takes, at sizes that the simulation can't reach. As in the product, a
@@ -117,6 +119,30 @@ class AdaptiveRateLimitTest {
             run(demand, 1e9, share, 60);
             assertThat(run(demand, 1e9, share, 60).acceptedPerS()).isGreaterThan(0.95 * demand);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5})
+    void straysThatFollowOverloadSeldomBringTheLimitBack(double share) {
+        assertThat(startsHeldBack(100, share)).isLessThan(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "strays-bring-the-limit-back", withExceptions = AssertionError.class)
+    void norDoTheyAtAShopWithFewCalls() {
+        assertThat(startsHeldBack(40, 0.3)).isLessThan(10);
+    }
+
+    /** Of 300, those in which under 95% gets through in the second minute among strays. */
+    private int startsHeldBack(int demand, double share) {
+        int heldBack = 0;
+        for (int i = 0; i < 300; i++) {
+            start(3);
+            run(demand, 0.4 * demand, 0, 30);
+            run(demand, 1e9, share, 60);
+            heldBack += run(demand, 1e9, share, 60).acceptedPerS() > 0.95 * demand ? 0 : 1;
+        }
+        return heldBack;
     }
 
     @ParameterizedTest

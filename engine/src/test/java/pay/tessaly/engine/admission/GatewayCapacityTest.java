@@ -75,6 +75,57 @@ class GatewayCapacityTest {
         assertThat(ask(Priority.AUTHORIZATION)).contains("rate limit");
     }
 
+    /** How many payouts a run opens in this time, if each is made at once. */
+    private int runFor(long ms, long stepMs) {
+        int opened = 0;
+        for (long endMs = loop.nowMs + ms; loop.nowMs < endMs; ) {
+            loop.nowMs += stepMs;
+            int granted = capacity.takeSpare(Priority.PAYOUT, 500, loop.nowMs);
+            CallCounts counts = new CallCounts();
+            for (int i = 0; i < granted; i++) {
+                counts.opened(Priority.PAYOUT);
+                counts.sent();
+                counts.answered(0);
+                counts.closed(new Service(0, Priority.PAYOUT), State.ACTIVE, true);
+            }
+            capacity.report(counts, loop.nowMs);
+            opened += granted;
+        }
+        return opened;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 100, 300})
+    void aRunStartsSlowlyAndIsThenHeldBackNoMore(long stepMs) {
+        assertThat(runFor(1000, stepMs)).isBetween(10, 50);
+        runFor(15_000, stepMs);
+        assertThat(runFor(stepMs, stepMs)).isEqualTo(500);
+    }
+
+    @Test
+    void aLimitThatIsLiftedFreesARunOnlyByDegrees() {
+        limitTo100();
+        loop.nowMs += 19_000;
+        runFor(1100, 100);
+        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+        assertThat(runFor(5000, 100)).isBetween(500, 1500);
+
+        runFor(60_000, 100);
+        assertThat(runFor(100, 100)).isEqualTo(500);
+    }
+
+    @Test
+    void aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays() {
+        CheckoutRefusals refusals = new CheckoutRefusals();
+        refusals.observe(4, 4, 0);
+        refusals.pass(3000);
+        refusals.observe(2, 0, 3000);
+        assertThat(refusals.takeForStrays(0.5, 3000)).isFalse();
+
+        refusals.observe(40, 0, 3000);
+        assertThat(refusals.takeForStrays(0.5, 3000)).isTrue();
+    }
+
     @Test
     void callsGoInTheOrderOfPriorityUntilOneHasYieldedForLongEnough() {
         List<String> sent = new ArrayList<>();

@@ -3,12 +3,16 @@ package pay.tessaly.simulation.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Reply;
 
@@ -145,28 +149,82 @@ class StuckPaymentsTest extends ShopWorld {
     void refundsAreAcceptedOnlyAsFastAsTheirOwnLimitTakesThem(int everyMs) {
         shop.sell(100, 20_000);
         takeOneRefundEvery(everyMs);
-        List<String> late = new ArrayList<>();
-        List<String> made = new ArrayList<>();
-        for (int i = 0; i < 1800; i++) {
+        Refunds refunds = askForRefunds(1800, 50);
+        shop.expectAccepted(0.99, 5, 160_000, "while refunds are at their limit");
+
+        refunds.expectNoneLate();
+        assertThat(refunds.made).hasSizeGreaterThan(60_000 / everyMs);
+    }
+
+    @Test
+    void theirLimitShowsThoughNewRefundsTakeEachTurnAtFirst() {
+        shop.sell(100, 6000);
+        Set<String> tried = new HashSet<>();
+        long newOnlyUntilMs = time.nowMs() + 14_000;
+        takeOneRefundEvery(500, request -> tried.add(keyOf(request)) || time.nowMs() > newOnlyUntilMs);
+        Refunds refunds = askForRefunds(600, 50);
+        shop.sell(5, 100_000);
+
+        refunds.expectNoneLate();
+    }
+
+    @Test
+    void theirLimitShowsAtANodeWithoutCheckouts() {
+        shop.sell(100, 20_000);
+        time.passMs(20_000);
+        takeOneRefundEvery(345);
+        Refunds refunds = askForRefunds(1800, 50);
+        time.passMs(160_000);
+
+        refunds.expectNoneLate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
+    void refundsThatComeBeforeTheirLimitShowsEndInTime() {
+        shop.sell(100, 6000);
+        takeOneRefundEvery(1000);
+        Refunds refunds = askForRefunds(200, 0);
+        shop.sell(5, 70_000);
+
+        refunds.expectNoneLate();
+    }
+
+    /** Those that were accepted, by their state a minute later. */
+    private record Refunds(List<String> made, List<String> late) {
+        void expectNoneLate() {
+            assertThat(made).isNotEmpty();
+            assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
+        }
+    }
+
+    /** It starts in 5 s, and repeats none that is refused. */
+    private Refunds askForRefunds(int count, long everyMs) {
+        Refunds refunds = new Refunds(new ArrayList<>(), new ArrayList<>());
+        for (int i = 0; i < count; i++) {
             String path = refundOf(i);
             Runnable check = () -> world.client()
-                    .call("GET", path, "", read -> (read.text("status").equals("succeeded") ? made : late).add(path));
+                    .call(
+                            "GET",
+                            path,
+                            "",
+                            read -> (read.text("status").equals("succeeded") ? refunds.made : refunds.late).add(path));
             time.afterMs(
-                    5000 + 50L * i,
+                    5000 + everyMs * i,
                     () -> world.client().call("PUT", path, "{\"seller\": \"s0\", \"amount\": 10}", reply -> {
                         if (reply.isSuccess()) {
                             time.afterMs(60_000, check);
                         }
                     }));
         }
-        shop.expectAccepted(0.99, 5, 160_000, "while refunds are at their limit");
+        return refunds;
+    }
 
-        assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
-        assertThat(made).hasSizeGreaterThan(60_000 / everyMs);
+    private static String keyOf(Request request) {
+        return String.valueOf(request.headers().get("idempotency-key"));
     }
 
     @Test
-    @ExpectedToFail(value = "stuck-refunds-and-strays-keep-refunds-out", withExceptions = AssertionError.class)
     void refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays() {
         shop.sell(100, 4000);
         time.passMs(2000);
@@ -189,13 +247,17 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     private void takeOneRefundEvery(long everyMs) {
+        takeOneRefundEvery(everyMs, _ -> true);
+    }
+
+    private void takeOneRefundEvery(long everyMs, Predicate<Request> mayWin) {
         long[] nextMs = {0};
         answer(
                 request -> {
                     if (!request.target().equals("/v1/refunds")) {
                         return false;
                     }
-                    boolean tooSoon = time.nowMs() < nextMs[0];
+                    boolean tooSoon = !mayWin.test(request) || time.nowMs() < nextMs[0];
                     nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + everyMs;
                     return tooSoon;
                 },

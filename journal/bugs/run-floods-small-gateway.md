@@ -1,0 +1,23 @@
+# run-floods-small-gateway
+
+**Found by** a model's run of `payout-run` with more seeds.
+
+**How it showed.** In 9 seeds of 100, the gateway refused over 10% of the calls, or over 3% of the checkouts got 429. No answer was wrong.
+
+**Cause.** Whenever a node had no limit, at a run's start and at each trial, the run opened 36 payouts at once and refilled them at each answer. That is three times what a gateway of 50 calls a second takes. The refusals cut the other nodes' limits.
+Those then fell so low that the nodes took the full gateway for a payout service in trouble, and lifted them.
+
+**Fix.** `RunPace` starts a run slowly, and keeps it near the last limit for a minute after that is lifted. A low limit shows strays only by all the checkouts' calls under it, and the share that was taken for strays no longer grows with an overload.
+
+**What failed.**
+
+| Tried | Result |
+| --- | --- |
+| After a lift the run doubles in 2 s, and refusals don't slow it | 5 seeds of 200 failed, against 14 |
+| A run stops while many payouts are refused | It swung, and kept up to 12% refused without ever getting a limit |
+| A burst of refusals cuts the run without a floor | The run left a third of the spare calls unused |
+| A node with few checkouts always sets a limit first | 3 seeds of 300 failed at 50 calls a second, against 7. But a quiet shop lost up to 22% of its checkouts to a slow refund service |
+
+**Cost.** A run takes about 6 s to reach 150 payouts a second on a node. Among strays it stays slow for a minute after a limit.
+
+**Test.** In `GatewayCapacityTest`: `aRunStartsSlowlyAndIsThenHeldBackNoMore`, `aLimitThatIsLiftedFreesARunOnlyByDegrees` and `aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays`.
