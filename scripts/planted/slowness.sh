@@ -6,7 +6,8 @@ plant disk-not-timed slow-node health/DiskProbe 'writes.add(nowMs - progressMs);
 plant no-load-test slow-node health/CpuCheck 'onProbation ? Math.max(waitMs, loadedMs) : waitMs' waitMs
 plant farthest-peer-counts slow-node health/NetworkProbe 'Long.MAX_VALUE' 0 'Math.min(leastMs,' 'Math.max(leastMs,'
 # Trouble that no other leader would cure must impair none.
-plant work-counts-as-wait no-slow-node health/CpuProbe 'FAIR_STRETCH = 2' 'FAIR_STRETCH = 0'
+# A busy node is excused twice over, so this takes both rules away.
+plant work-counts-as-wait no-slow-node health/CpuProbe 'FAIR_STRETCH = 2' 'FAIR_STRETCH = 0' 'return busy.take();' 'return 0;'
 plant idle-peers-not-tested no-slow-node health/CpuCheck 'peer.cpuMs() > MARGIN_MS' false
 plant lag-blames-network no-slow-node health/NetworkProbe 'TURNS_AT_EACH_END = 3' 'TURNS_AT_EACH_END = 0'
 plant distance-is-a-fault no-slow-node health/NetworkProbe '? 0 : distanceMs' '? 0 : 0'
