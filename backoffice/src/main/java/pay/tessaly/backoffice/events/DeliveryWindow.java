@@ -29,8 +29,8 @@ final class DeliveryWindow {
     /** Between first tries beside those that hang, and between retries whose status may yet be about the event. */
     private static final long GAP_MS = 100;
 
-    /** An answer that takes this long shows a queue that will soon outlast the timeout. */
-    private static final long SLOW_MS = Delivery.TIMEOUT_MS / 2;
+    /** A 504 that takes this long is a proxy's word that it has stopped waiting, and counts as no answer. */
+    private static final long LEAST_PROXY_TIMEOUT_MS = 1000;
 
     private final Loop loop;
     private final IntSupplier shards;
@@ -41,6 +41,9 @@ final class DeliveryWindow {
     private final NavigableMap<Long, Long> retries = new TreeMap<>();
     /** How far retries may run ahead. A receiver whose queue outlasts the timeout handles each request in vain. */
     private double retriesAhead = MAX_AHEAD;
+
+    /** The node's own, or a proxy's. An answer that takes half of it shows a queue that will soon outlast it. */
+    private long timeoutMs = Delivery.TIMEOUT_MS;
 
     private long sent;
     private long lastSentMs;
@@ -102,18 +105,20 @@ final class DeliveryWindow {
     }
 
     void leave(long number, Response response, boolean wasRetry) {
-        int status = response.status();
         long tookMs = loop.nowMs() - requireNonNull(inFlight(wasRetry).remove(number));
+        boolean proxyGaveUp = response.status() == 504 && tookMs >= LEAST_PROXY_TIMEOUT_MS;
+        int status = proxyGaveUp ? 0 : response.status();
         boolean overtaken = status == 0 && newestAnswered > number;
         lastHung = status == 0 && (lastHung || !overtaken);
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
             failuresInARow = 0;
             pauses = 0;
-            retriesAhead = Math.clamp(retriesAhead + (tookMs < SLOW_MS ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
+            retriesAhead = Math.clamp(retriesAhead + (tookMs < timeoutMs / 2 ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
             retriesPausedUntilMs = Long.MIN_VALUE;
         } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN) {
-            slowDown(response, wasRetry);
+            timeoutMs = proxyGaveUp ? tookMs : status == 0 ? Delivery.TIMEOUT_MS : timeoutMs;
+            slowDown(status, response.equals(Response.NOT_SENT), wasRetry);
         }
         if (status == 429 || status == 503) {
             long askedMs = Math.min(RetryAfter.ms(response.headers(), loop.wallMs()), Pauses.MAX_MS);
@@ -121,11 +126,10 @@ final class DeliveryWindow {
         }
     }
 
-    private void slowDown(Response response, boolean wasRetry) {
-        int status = response.status();
+    private void slowDown(int status, boolean wasNotSent, boolean wasRetry) {
         lastSwamped = status == 0 || status == 429;
         retriesAhead = status == 0 ? 1 : retriesAhead;
-        boolean takesNothing = response.equals(Response.NOT_SENT) || status == 429;
+        boolean takesNothing = wasNotSent || status == 429;
         boolean isUnavailable = takesNothing || status == 0 || (status >= 502 && status <= 504);
         if (takesRetries() && isUnavailable) {
             long pauseMs = Pauses.afterMs(pauses++);

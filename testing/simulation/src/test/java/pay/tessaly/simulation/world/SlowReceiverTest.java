@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -19,12 +21,15 @@ class SlowReceiverTest {
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withShards(12, 1));
     private final Set<String> takenInTime = new HashSet<>();
+    private long proxyTimeoutMs = Long.MAX_VALUE;
     private long freeAtMs;
     private int requests;
     private int sales;
 
-    @Test
-    void itCatchesUpWithABurstWhileSalesGoOn() {
+    @ParameterizedTest
+    @ValueSource(longs = {600_000, 10_000, 5000})
+    void itCatchesUpWithABurstWhileSalesGoOn(long proxyWaitsMs) {
+        proxyTimeoutMs = proxyWaitsMs;
         receiveEvery(100);
         sell(1000, 10);
         sell(3600, 200);
@@ -48,10 +53,12 @@ class SlowReceiverTest {
         world.receiveWebhooks((request, respond) -> {
             requests++;
             freeAtMs = Math.max(freeAtMs, time.nowMs()) + workMs;
-            if (freeAtMs - time.nowMs() < TIMEOUT_MS) {
+            long tookMs = freeAtMs - time.nowMs();
+            if (tookMs < Math.min(TIMEOUT_MS, proxyTimeoutMs)) {
                 takenInTime.add(request.headers().get("webhook-id"));
             }
-            time.afterMs(freeAtMs - time.nowMs(), () -> respond.accept(new Response(204, Headers.NONE, new byte[0])));
+            Response answer = new Response(tookMs < proxyTimeoutMs ? 204 : 504, Headers.NONE, new byte[0]);
+            time.afterMs(Math.min(tookMs, proxyTimeoutMs), () -> respond.accept(answer));
         });
         world.client().await("PUT", "/v1/webhooks/slow", "{\"url\": \"http://shop/slow\"}");
         // A new cluster still moves its leaders, and a new leader sends some events again.

@@ -180,6 +180,22 @@ class WebhookDeliveryTest {
         assertThat(taken).hasSize(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "hangs-among-500s-hold-up-the-rest", withExceptions = AssertionError.class)
+    void eventsThatHangAmongPromptFailuresHoldUpNoNewOne() {
+        refusal = HANG;
+        status = 500;
+        for (int sale = 0; sale < 120; sale++) {
+            refused.add("hangs" + sale);
+            sell("hangs" + sale);
+            sell("fails" + sale);
+        }
+        status = 204;
+        sell("good");
+        time.passMs(2000);
+        assertThat(taken).map(event -> event.at("/data/id").asString()).contains("good");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void promptFailuresWidenNoWindow(int failures) {
