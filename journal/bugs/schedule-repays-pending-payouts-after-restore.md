@@ -11,7 +11,7 @@ A run starts only when the one before has nothing pending, so the search stops a
 
 Making a run for each missed time was the first idea. It fails in any order: a seller who had no payout under one id is paid there what is pending under another.
 
-A schedule that is stopped again isn't searched for, since nothing lists stopped schedules. That is also the way out of a search that takes too long. Its pending payouts must then be [sent again](resume-pays-beside-pending-payout.md).
+A schedule that is stopped again isn't searched for, since nothing lists stopped schedules. That is also the way out of a search that takes too long. The search is only a net: pending payouts must still be [sent again](resume-pays-beside-pending-payout.md).
 
 **Cost.** With a schedule, the resume waits for a search for each seller and each of its times since its last run began, usually one or two. That wasn't timed with many sellers.
 

@@ -70,7 +70,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         // A wrong id ends the command before any wait.
         fail();
-        await("caught_up", "the gateway's feed, and its record of open checkouts and payout schedules, are being read");
+        await("caught_up", "the gateway's feed, and its record of open checkouts and payout runs, are being read");
         JsonNode booked = book();
         if (!failing.isEmpty()) {
             awaitFailed();

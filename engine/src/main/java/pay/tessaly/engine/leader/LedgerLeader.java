@@ -1,6 +1,5 @@
 package pay.tessaly.engine.leader;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -16,7 +15,6 @@ import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
-import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -40,17 +38,16 @@ public final class LedgerLeader extends SagaLeader {
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
         stopMeasuring = context.scheduler().meters().watch(releases::measure);
         if (recovery != null) {
-            recovery.searchForRuns(ledger, this::readSchedules);
+            recovery.searchForRuns(ledger, this::askHome);
         }
     }
 
-    private void readSchedules(Consumer<List<Schedule>> then) {
+    private void askHome(FinanceQuery query, Consumer<Decoder> then) {
         Shard home =
                 context.reactor().view().placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
-        Query query = new Query.OfFinance(FinanceQuery.Subject.SCHEDULES.of(""));
-        context.reactor().router().read(home.id(), query, 0, answer -> {
+        context.reactor().router().read(home.id(), new Query.OfFinance(query), 0, answer -> {
             if (answer instanceof Answer.Ok ok) {
-                then.accept(Reply.valueOf(ok.body()).list(Schedule::read));
+                then.accept(Reply.valueOf(ok.body()));
             }
         });
     }

@@ -3,31 +3,43 @@ package pay.tessaly.engine.recovery;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.journal.SellerAccounts;
+import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 
 /**
- * Books the payouts of each schedule's last run in the lost cluster, before the resume. Those that are pending have no row, and
- * nobody sends them again, but their ids follow from the schedule's times. A run starts only once the one before has no payout
- * pending, so each seller's are searched for from the latest time back to the latest at which anybody had one.
+ * Books, before the resume, the payouts of the lost cluster's runs whose ids can be known: those that were open in the backup, and
+ * each schedule's last. Pending ones have no row. A schedule's run starts only once the one before has no payout pending, so each
+ * seller's are searched for from its latest time back to the latest at which anybody had one.
  */
 final class LostRuns {
     private static final int MAX_SEARCHES = 128;
     private static final int STEPS_A_TURN = 2000;
     private static final long ASK_AGAIN_MS = 5000;
 
+    /** A run that has yet to reach some sellers holds all later ones up, and at most 100 are open. */
+    private static final int NEWEST_RUNS = 1000;
+
     private static final class Walk {
-        final Schedule schedule;
+        final String key;
+        final String currency;
+        final LongFunction<String> runIdAt;
+        final long everyMs;
         final long latestMs;
         long earliestMs;
         long timeMs;
@@ -38,10 +50,22 @@ final class LostRuns {
         int unanswered;
 
         Walk(Schedule schedule, long backupAtMs, long promotedAtMs) {
-            this.schedule = schedule;
+            key = "schedule:" + schedule.id();
+            currency = schedule.plan().terms().currency();
+            runIdAt = schedule::runIdAt;
+            everyMs = schedule.plan().everyMs();
             latestMs = schedule.lastTimeBy(promotedAtMs);
             earliestMs = Math.max(schedule.plan().firstAtMs(), schedule.lastTimeBy(backupAtMs));
             timeMs = latestMs;
+        }
+
+        /** It has the one time 0. */
+        Walk(Run run) {
+            key = "run:" + run.id();
+            currency = run.terms().currency();
+            runIdAt = _ -> run.id();
+            everyMs = 1;
+            latestMs = 0;
         }
     }
 
@@ -50,31 +74,31 @@ final class LostRuns {
     private final Ledger ledger;
     private final Searches searches;
     private final SincePromotion sincePromotion;
-    private final Consumer<Consumer<List<Schedule>>> readSchedules;
+    private final BiConsumer<FinanceQuery, Consumer<Decoder>> askHome;
     private Map<String, Walk> walks = Map.of();
-    private boolean knowsSchedules;
+    private boolean knowsRuns;
     private long promotedAtMs = Long.MAX_VALUE;
     private long askDueMs = Long.MIN_VALUE;
 
-    /** @param readSchedules gives the active ones, or never answers */
+    /** @param askHome gives the home shard's answer, or none */
     LostRuns(
             Reactor reactor,
             Leader leader,
             Ledger ledger,
             Searches searches,
             SincePromotion sincePromotion,
-            Consumer<Consumer<List<Schedule>>> readSchedules) {
+            BiConsumer<FinanceQuery, Consumer<Decoder>> askHome) {
         this.reactor = reactor;
         this.leader = leader;
         this.ledger = ledger;
         this.searches = searches;
         this.sincePromotion = sincePromotion;
-        this.readSchedules = readSchedules;
+        this.askHome = askHome;
     }
 
     /** How many payouts the resume must still wait for. It is at least 1 while there may be more. */
     int count() {
-        boolean hasMore = !knowsSchedules || walks.values().stream().anyMatch(this::hasMore);
+        boolean hasMore = !knowsRuns || walks.values().stream().anyMatch(this::hasMore);
         return stage().hasResumed() ? 0 : Math.max(unanswered(), hasMore ? 1 : 0);
     }
 
@@ -87,19 +111,30 @@ final class LostRuns {
             askDueMs = reactor.loop().nowMs() + ASK_AGAIN_MS;
             promotedAtMs = Math.min(promotedAtMs, reactor.loop().wallMs());
             long backupAtMs = RecoveryStage.backupAtMs(reactor.view().placement());
-            readSchedules.accept(active -> take(active, backupAtMs));
+            askHome.accept(FinanceQuery.Subject.SCHEDULES.of(""), schedules -> {
+                List<Schedule> active = schedules.list(Schedule::read);
+                askHome.accept(
+                        FinanceQuery.Subject.RUNS.page(Trail.NONE, NEWEST_RUNS),
+                        runs -> take(active, runs.list(Run::read), backupAtMs));
+            });
         }
         proceed();
     }
 
-    /** One that has been stopped is dropped, which lets an operator cut a long search short. */
-    private void take(List<Schedule> active, long backupAtMs) {
+    /**
+     * A schedule that has been stopped is dropped, which lets an operator cut a long search short. A run that is canceled isn't. Those
+     * that a schedule has started since the backup are among its times.
+     */
+    private void take(List<Schedule> active, List<Run> runs, long backupAtMs) {
+        Stream<Walk> ofRuns = runs.stream()
+                .filter(run -> !run.isFinal() || run.finishedAtMs() >= backupAtMs)
+                .filter(run -> run.schedule().isEmpty() || run.createdAtMs() <= backupAtMs)
+                .map(Walk::new);
         Map<String, Walk> next = new LinkedHashMap<>();
-        for (Schedule each : active) {
-            next.put(each.id(), walks.getOrDefault(each.id(), new Walk(each, backupAtMs, promotedAtMs)));
-        }
+        Stream.concat(active.stream().map(each -> new Walk(each, backupAtMs, promotedAtMs)), ofRuns)
+                .forEach(walk -> next.put(walk.key, walks.getOrDefault(walk.key, walk)));
         walks = next;
-        knowsSchedules = true;
+        knowsRuns = true;
     }
 
     private void proceed() {
@@ -121,17 +156,16 @@ final class LostRuns {
     }
 
     private void step(Walk walk, SellerAccounts accounts) {
-        Schedule.Plan plan = walk.schedule.plan();
         long timeMs = walk.timeMs;
         if (timeMs < walk.earliestMs
                 || accounts.seller().isEmpty()
-                || !accounts.currency().equals(plan.terms().currency())) {
+                || !accounts.currency().equals(walk.currency)) {
             walk.account++;
             walk.timeMs = walk.latestMs;
             return;
         }
-        walk.timeMs -= plan.everyMs();
-        String id = Run.PAYOUT_PREFIX + walk.schedule.runIdAt(timeMs);
+        walk.timeMs -= walk.everyMs;
+        String id = Run.PAYOUT_PREFIX + walk.runIdAt.apply(timeMs);
         if (ledger.find(Saga.key(accounts.seller(), id)) != null) {
             walk.earliestMs = timeMs;
         } else {
@@ -140,9 +174,9 @@ final class LostRuns {
     }
 
     private void search(Walk walk, long timeMs, OperationRef ref) {
-        String currency = walk.schedule.plan().terms().currency();
+        String currency = walk.currency;
         walk.unanswered++;
-        searches.find(ref, () -> walks.containsKey(walk.schedule.id()), result -> {
+        searches.find(ref, () -> walk.equals(walks.get(walk.key)), result -> {
             walk.unanswered--;
             GatewayOperation shown = result.operations().stream()
                     .filter(each -> each.amount() > 0 && each.isFor(each.amount(), currency))

@@ -3,9 +3,11 @@ package pay.tessaly.engine.recovery;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -17,7 +19,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RestorationCommand;
-import pay.tessaly.money.finance.Schedule;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.reconcile.Break;
@@ -91,9 +93,9 @@ public final class Recovery {
         return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateway, feed) : null;
     }
 
-    /** @param readSchedules gives the cluster's active schedules, or never answers */
-    public void searchForRuns(Ledger ledger, Consumer<Consumer<List<Schedule>>> readSchedules) {
-        lostRuns = new LostRuns(reactor, leader, ledger, searches, sincePromotion, readSchedules);
+    /** @param askHome gives the home shard's answer, or none */
+    public void searchForRuns(Ledger ledger, BiConsumer<FinanceQuery, Consumer<Decoder>> askHome) {
+        lostRuns = new LostRuns(reactor, leader, ledger, searches, sincePromotion, askHome);
     }
 
     /** Takes on a call that has just been committed. A refund that the gateway has paid is settled in the same command. */
