@@ -6,9 +6,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import pay.tessaly.cli.settlement.SettlementFile.Row;
 import tools.jackson.databind.JsonNode;
 
@@ -18,14 +21,16 @@ import tools.jackson.databind.JsonNode;
  */
 public final class RowBreaks {
     private static final Set<String> CAUSES = Set.of("unknown_row", "missing_in_ledger", "duplicate");
+    private static final Pattern TYPE_IN_DETAIL = Pattern.compile("type '([^']*)'");
 
     /**
+     * @param types those that its row may have
      * @param direction of an unknown row's money, otherwise empty
      * @param due whether it was found in the period, so that the file must have its row
      */
     private record Found(
             String id,
-            String type,
+            List<String> types,
             String currency,
             long amount,
             String direction,
@@ -37,9 +42,9 @@ public final class RowBreaks {
 
         /** The feed doesn't understand a row of a known type either, if it has the wrong sign, as a fee that came back has. */
         boolean fits(Row row) {
-            return direction.isEmpty()
-                    ? row.type().equals(type) && hasAmountOf(row)
-                    : hasAmountOf(row) || (due && !SettlementFile.isKnown(row.type()));
+            return SettlementFile.isKnown(row.type())
+                    ? types.contains(row.type()) && hasAmountOf(row)
+                    : !direction.isEmpty() && (hasAmountOf(row) || due);
         }
 
         Row directed(Row row) {
@@ -88,10 +93,12 @@ public final class RowBreaks {
     public void add(JsonNode view) {
         String id = view.path("id").asString();
         String cause = view.path("cause").asString();
-        String direction = view.path("direction").asString("");
+        boolean isMatched = view.path("resolution").asString("").equals("matched");
+        // An unknown row that is matched was a late failure's, which is booked as that.
+        String direction = isMatched ? "none" : view.path("direction").asString("");
         if (!CAUSES.contains(cause)
                 || view.has("ledger")
-                || view.path("resolution").asString("").equals("matched")
+                || (isMatched && !cause.equals("unknown_row"))
                 || (cause.equals("unknown_row") && direction.isEmpty())
                 || FileCheck.isExcess(view)
                 || !FileCheck.failureNamedBy(view).isEmpty()
@@ -101,11 +108,13 @@ public final class RowBreaks {
         Instant foundAt = Instant.parse(view.path("found_at").asString());
         Found found = new Found(
                 id,
-                view.path("type").asString(),
+                cause.equals("unknown_row")
+                        ? typesIn(view.path("detail").asString(""))
+                        : List.of(view.path("type").asString()),
                 view.at("/gateway/currency").asString(""),
                 Math.abs(view.at("/gateway/amount").asLong(0)),
                 direction,
-                !foundAt.isBefore(from) && foundAt.isBefore(before),
+                !isMatched && !foundAt.isBefore(from) && foundAt.isBefore(before),
                 new ArrayList<>(1));
         byId.put(id, found);
         byOperation
@@ -114,6 +123,13 @@ public final class RowBreaks {
                         _ -> new Operation(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0)))
                 .breaks
                 .add(found);
+    }
+
+    /** A detail names its row's type, or else quotes the row. */
+    private static List<String> typesIn(String detail) {
+        String lower = detail.toLowerCase(Locale.ROOT);
+        Matcher named = TYPE_IN_DETAIL.matcher(lower);
+        return named.lookingAt() ? List.of(named.group(1).strip()) : List.of(lower.split("\\W+"));
     }
 
     /** Keeps the entry if it is one of these breaks', and says so. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cli.settlement.SettlementFile.Row;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Rows that all have one id, and the breaks that they became. */
 class RowBreaksTest {
@@ -35,16 +36,21 @@ class RowBreaksTest {
         }
 
         JsonNode found(int number) {
-            boolean unknown = List.of("in", "out", "none").contains(how);
-            return json("""
-                    {'id': 'b%d', 'gateway_operation': 'op', 'cause': '%s', 'type': '%s', 'found_at': '%s', %s
+            boolean unknown = List.of("in", "out", "none", "matched").contains(how);
+            ObjectNode view = json("""
+                    {'id': 'b%d', 'gateway_operation': 'op', 'cause': '%s', 'type': '%s', 'found_at': '%s',
                      'gateway': {'currency': 'USD', 'amount': %d}}""".formatted(
-                            number,
-                            unknown ? "unknown_row" : how,
-                            unknown ? "unknown" : type,
-                            at,
-                            unknown ? "'direction': '" + how + "'," : "",
-                            Math.abs(written)));
+                            number, unknown ? "unknown_row" : how, unknown ? "unknown" : type, at, Math.abs(written)))
+                    .asObject();
+            if (unknown) {
+                view.put(how.equals("matched") ? "resolution" : "direction", how);
+                view.put(
+                        "detail",
+                        SettlementFile.isFailure(type)
+                                ? "its cells don't fit the header: 2,op," + type + ",a,b,,USD,1000"
+                                : "type '" + type + "', amount '" + written + "'");
+            }
+            return view;
         }
 
         /** A break's is posted in May, when it is resolved. */
@@ -118,6 +124,25 @@ class RowBreaksTest {
         assertThat(causes(books, MARCH, MAY, new Row(2, "op", "capture", "", "USD", sold), undone.row()))
                 .isEqualTo(cause);
         assertThat(causes(books, APRIL, MAY, undone.row())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "dispute_inquiry, none, 0, ''",
+        "capture_undone, matched, 0, ''",
+        "capture undone, out, -5, missing_at_gateway"
+    })
+    void itNeverTakesTheOperationsRow(String type, String how, long posted, String withoutIt) throws IOException {
+        Happening sale = new Happening("capture", 5, "sale", 5, MARCH);
+        Happening unknown = new Happening(type, 5, how, posted, APRIL);
+        List<Happening> books = List.of(sale, unknown);
+
+        assertThat(causes(books, MARCH, MAY, sale.row(), unknown.row())).isEmpty();
+        assertThat(causes(books, APRIL, MAY, unknown.row())).isEmpty();
+        assertThat(causes(books, MARCH, MAY, sale.row())).isEqualTo(withoutIt);
+        assertThat(causes(books, MARCH, MAY, sale.row(), sale.row())).startsWith("duplicate");
+        assertThat(causes(books, MARCH, MAY, sale.row(), unknown.row(), unknown.row()))
+                .isNotEmpty();
     }
 
     private static String causes(List<Happening> books, Instant from, Instant before, Row... file) throws IOException {
