@@ -1,6 +1,6 @@
 # run-floods-small-gateway
 
-**Found by** a model's run of `payout-run` with more seeds.
+**Made rarer.** **Found by** a model's run of `payout-run` with more seeds.
 
 **How it showed.** In 9 seeds of 100, the gateway refused over 10% of the calls, or over 3% of the checkouts got 429. No answer was wrong.
 
@@ -19,5 +19,8 @@ Those then fell so low that the nodes took the full gateway for a payout service
 | A node with few checkouts always sets a limit first | 3 seeds of 300 failed at 50 calls a second, against 7. But a quiet shop lost up to 22% of its checkouts to a slow refund service |
 
 **Cost.** A run takes about 6 s to reach 150 payouts a second on a node. Among strays it stays slow for a minute after a limit.
+
+**What is left.** 9 of 300 new seeds still fail, such as 2024: up to 15% of the calls are refused, or up to 5% of the checkouts. In those that were traced on the way, nodes with few checkouts still took a full gateway for a payout service in trouble, or each other's excess for strays.
+No test marks it, since a seed fails or passes with any change to the code.
 
 **Test.** In `GatewayCapacityTest`: `aRunStartsSlowlyAndIsThenHeldBackNoMore`, `aLimitThatIsLiftedFreesARunOnlyByDegrees` and `aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays`.

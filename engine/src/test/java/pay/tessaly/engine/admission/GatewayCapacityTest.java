@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.CallCounts.State;
 
@@ -112,6 +113,23 @@ class GatewayCapacityTest {
 
         runFor(60_000, 100);
         assertThat(runFor(100, 100)).isEqualTo(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "crowd-of-reads-keeps-checkouts-out", withExceptions = AssertionError.class)
+    void aCrowdIsNotReadAllAtOnceSoonAfterALimit() {
+        limitTo100();
+        loop.nowMs += 35_000;
+        List<Integer> sent = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            capacity.crowd().join(1);
+        }
+        capacity.report(new CallCounts(), loop.nowMs);
+        Priority priority = capacity.canReadCrowd() ? Priority.SHOPPER_READ : Priority.PAYOUT_POLL;
+        for (int i = 0; i < 2000; i++) {
+            capacity.enqueue(priority, loop, () -> sent.add(1));
+        }
+        assertThat(sent.size()).isLessThan(1000);
     }
 
     @Test

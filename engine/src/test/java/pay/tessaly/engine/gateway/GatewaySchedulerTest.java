@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -113,6 +115,32 @@ class GatewaySchedulerTest {
         assertThat(whyFullAt(0)).contains("isn't answering");
         assertThat(whyFullAt(1)).isNull();
         assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+    }
+
+    /** Makes a capture, unless it has made one within this time. */
+    private HttpGateway.Endpoint capturingEvery(long everyMs) {
+        long[] nextMs = {0};
+        return (request, _, then) -> {
+            if (loop.nowMs < nextMs[0]) {
+                then.accept(new Response(429, Headers.NONE, new byte[0]));
+                return;
+            }
+            nextMs[0] = loop.nowMs + everyMs;
+            String terms = new String(request.body(), UTF_8).substring(1).replace("authorization", "parent");
+            String made = "{\"id\": \"op_1\", \"type\": \"capture\", \"status\": \"succeeded\", \"currency\": \"USD\", "
+                    + terms;
+            then.accept(new Response(200, Headers.JSON, made.getBytes(UTF_8)));
+        };
+    }
+
+    @Test
+    @ExpectedToFail(value = "one-limited-gateway-slows-all", withExceptions = AssertionError.class)
+    void oneGatewayAtItsRateLimitStopsOnlyItsOwnCheckouts() {
+        startCalls(List.of(capturingEvery(100), capturingEvery(0)));
+        for (loop.nowMs = 0; loop.nowMs < 8000; loop.nowMs += 100) {
+            loop.runTimers();
+        }
+        assertThat(whyFullAt(1)).isNull();
     }
 
     @Test
