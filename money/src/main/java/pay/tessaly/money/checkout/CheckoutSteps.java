@@ -158,14 +158,17 @@ public final class CheckoutSteps implements Encodable {
         }
     }
 
-    /** Whether the lost cluster may have used this key of a single leg's capture, for other terms. */
+    /** Whether the lost cluster may have used this key of a hold's capture for other terms, as it has if it captured the leg alone. */
     public boolean mayHaveLostKey(OperationRef ref) {
-        return ref.kind() == Kind.CAPTURE && perLeg != null && skipsVoidKeys && ref.attempt() <= VOID_KEYS_SKIPPED;
+        return ref.kind() == Kind.CAPTURE
+                && order.manualCapture()
+                && skipsVoidKeys
+                && ref.attempt() <= VOID_KEYS_SKIPPED;
     }
 
     /** A capture's key is all that keeps it from being made twice, so this waits for the proof that it never was. */
     void skipLostKeys(int leg, long nowMs) {
-        while (perLeg != null && skipsVoidKeys && capture(leg).attempt() <= VOID_KEYS_SKIPPED) {
+        while (order.manualCapture() && skipsVoidKeys && capture(leg).attempt() <= VOID_KEYS_SKIPPED) {
             capture(leg).open(nowMs);
         }
     }

@@ -74,6 +74,23 @@ class RejectedAfterRestoreTest {
         assertThat(capture(700, 0)).isEqualTo("declined");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "12, true"})
+    void theWholeOrderCanBeCapturedInstead(int failingS, boolean isFinished) {
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        capture(1000, 0);
+        shop.world.time().passMs(failingS * 1000L);
+        restore(isFinished);
+        shop.post("c/capture");
+
+        assertThat(shop.call("GET", "/v1/checkouts/c?wait=8", "").text("status"))
+                .isEqualTo("completed");
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
+        shop.assertBooksAgree();
+    }
+
     @Test
     void aCaptureThatTheSearchMissedIsNotMadeAgainUnderANewKey() {
         shop.order("c", Shop.MANUAL, "a");
