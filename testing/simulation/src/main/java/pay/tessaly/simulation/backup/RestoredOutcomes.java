@@ -114,8 +114,20 @@ final class RestoredOutcomes {
                     }
                     default -> true;
                 }
-                && (!status(after).equals("authorized") || !isVoided)
+                && (!status(after).equals("authorized")
+                        || !isVoided
+                        || (status(before).equals("authorized") && hasVoidedOnlySpares(traces)))
                 && (!status(after).equals("404") || traces.isEmpty());
+    }
+
+    /** A gateway that dropped a key has made a second hold, which the lost cluster freed while it kept the first. */
+    private static boolean hasVoidedOnlySpares(List<OperationRecord> traces) {
+        return traces.stream()
+                .filter(each ->
+                        each.type() == OperationType.AUTHORIZATION && each.status() == OperationStatus.SUCCEEDED)
+                .anyMatch(hold -> traces.stream()
+                        .noneMatch(each ->
+                                each.type() == OperationType.VOID && hold.id().equals(each.parent())));
     }
 
     private static boolean legAgrees(JsonNode leg, JsonNode after) {
