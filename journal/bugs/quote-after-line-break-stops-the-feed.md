@@ -13,7 +13,7 @@ Otherwise the node asks for that row alone, with `limit=1`, and the answer shows
 **What can't be told.** If an adapter doesn't quote, a text in the feed's last row can hold a whole, well-formed row with the next `seq`. That page is valid CSV with one more row, and is read so.
 Only a further request for every page would show it. Likewise an unquoted reference can imitate the cells that follow it.
 
-**Cost.** One request for each row whose end is in doubt, one after another, and a second at the page's end. Ordinary rows and usual texts cost none. A page with thousands of rows that lack a readable amount is slow.
+**Cost.** One request for each row whose end is in doubt, one after another, and a second at the page's end. Ordinary rows and usual texts cost none. That stopped feeds of valid CSV: see [stray-errors-stop-a-feed-with-addresses](stray-errors-stop-a-feed-with-addresses.md).
 
 **Test.** In `FeedReadingTest`: `aTextInTheLastCellHidesNoRowAndSpoilsNone`, and `noTextStopsTheFeedOrHidesARowOrChangesItsMoney`, which reads 200,000 random feeds.
 The older tests' adapter gave its whole page to every request. It now heeds `after` and `limit`, and two of them expect the true rows where they had accepted a hidden row or a break.

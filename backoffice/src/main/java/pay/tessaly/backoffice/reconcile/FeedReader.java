@@ -68,7 +68,9 @@ final class FeedReader {
         long dueMs = Long.MIN_VALUE;
         long askedMs;
         long usedMs;
-        boolean read;
+
+        /** Whether its last read got all that the gateway had. */
+        boolean isFinished;
 
         Page(long number) {
             lastSeq = number * PAGE_ROWS;
@@ -111,7 +113,7 @@ final class FeedReader {
             return rows.build("", afterSeq, feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
         }
         Page page = visit(afterSeq, nowMs, rows::hasRoom, chunk -> rows.add(chunk.byShard));
-        boolean atEnd = page.read && page.lastSeq < page.fullSeq;
+        boolean atEnd = page.isFinished && page.lastSeq < page.fullSeq;
         return rows.build(
                 feed, Math.max(afterSeq, page.lastSeq), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
     }
@@ -220,11 +222,12 @@ final class FeedReader {
         Placement placement = reactor.view().placement();
         long afterSeq = page.lastSeq;
         offReactor(page, () -> {
-            List<Settlements.Row> parsed = take(rows, afterSeq, page.fullSeq);
+            List<Settlements.Row> parsed = new ArrayList<>();
+            boolean isFinished = take(rows, afterSeq, page.fullSeq, parsed);
             BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
             Consumer<Placement> sorting = owners -> {
                 Chunk chunk = sort(parsed, bare, afterSeq, owners);
-                reactor.loop().execute(() -> add(chunk, page, askedMs));
+                reactor.loop().execute(() -> add(chunk, page, askedMs, isFinished));
             };
             if (bare.isEmpty()) {
                 sorting.accept(placement);
@@ -242,14 +245,19 @@ final class FeedReader {
         sorter.execute(() -> parse(why -> reactor.loop().execute(() -> fail(page, why)), parsing));
     }
 
-    private static List<Settlements.Row> take(Iterator<Settlements.Row> rows, long afterSeq, long upToSeq) {
-        List<Settlements.Row> taken = new ArrayList<>();
-        for (long seq = afterSeq;
-                seq < upToSeq && rows.hasNext();
-                seq = taken.getLast().seq()) {
-            taken.add(rows.next());
+    /** Returns false if the gateway may have had more. */
+    private static boolean take(
+            Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, List<Settlements.Row> taken) {
+        try {
+            for (long seq = afterSeq;
+                    seq < upToSeq && rows.hasNext();
+                    seq = taken.getLast().seq()) {
+                taken.add(rows.next());
+            }
+            return true;
+        } catch (Settlements.Unfinished _) {
+            return false;
         }
-        return taken;
     }
 
     private static Chunk sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
@@ -300,7 +308,7 @@ final class FeedReader {
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
-    private void add(Chunk chunk, Page page, long askedMs) {
+    private void add(Chunk chunk, Page page, long askedMs, boolean isFinished) {
         pagesInFlight--;
         if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
@@ -311,7 +319,7 @@ final class FeedReader {
             page.chunks.add(chunk);
         }
         page.lastSeq = chunk.lastSeq;
-        page.read = true;
+        page.isFinished = isFinished;
         page.askedMs = askedMs;
         page.dueMs = askedMs + POLL_MS;
         onSuccess();
@@ -325,7 +333,7 @@ final class FeedReader {
     private static void parse(Consumer<String> failed, Runnable parsing) {
         try {
             parsing.run();
-        } catch (MalformedException wrong) {
+        } catch (MalformedException | Settlements.Unfinished wrong) {
             failed.accept(requireNonNull(wrong.getMessage()));
         }
     }

@@ -98,7 +98,7 @@ final class FeedWitness implements ShardFeed.Reader {
                                 List<Settlements.Row> rows = new ArrayList<>();
                                 try {
                                     page.forEachRemaining(rows::add);
-                                } catch (MalformedException _) {
+                                } catch (MalformedException | Settlements.Unfinished _) {
                                     // The feed's reader reports it.
                                     return;
                                 }

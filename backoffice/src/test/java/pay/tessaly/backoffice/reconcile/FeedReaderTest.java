@@ -3,12 +3,14 @@ package pay.tessaly.backoffice.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +126,26 @@ class FeedReaderTest {
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
+    }
+
+    @Test
+    void anUnfinishedPageMovesTheFeedOnAndIsNotItsEnd() {
+        FeedReader reader = readerOf((afterSeq, _, then, _) -> then.accept(
+                afterSeq >= 3
+                        ? Collections.emptyIterator()
+                        : Stream.concat(Stream.of(row(afterSeq + 1).next()), Stream.generate(() -> {
+                                    throw new Settlements.Unfinished("status 503");
+                                }))
+                                .iterator()));
+        List<String> seen = new ArrayList<>();
+
+        for (int second = 0; second < 4; second++, loop.nowMs += 1000) {
+            reader.slice(0, 0);
+            FeedSlice slice = reader.slice(0, 0);
+            seen.add(slice.lastSeq() + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? "" : " is the end"));
+        }
+
+        assertThat(seen).containsExactly("1", "2", "3", "3 is the end");
     }
 
     @Test

@@ -199,7 +199,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
 
     /** Read as a node reads it. */
     private List<Settlements.Row> page(long afterSeq, int limit) {
-        Iterator<Settlements.Row> rows = Adapter.eventually("a page of the settlement feed", () -> {
+        return Adapter.eventually("a page of the settlement feed", () -> {
             CompletableFuture<Optional<Iterator<Settlements.Row>>> answer = new CompletableFuture<>();
             new HttpSettlements(adapter.endpoint(), adapter.key())
                     .read(
@@ -207,12 +207,17 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
                             limit,
                             page -> answer.complete(Optional.of(page)),
                             _ -> answer.complete(Optional.empty()));
-            return answer.join();
+            return answer.join().flatMap(ProtocolChecks::allOf);
         });
+    }
+
+    private static Optional<List<Settlements.Row>> allOf(Iterator<Settlements.Row> rows) {
         try {
             List<Settlements.Row> page = new ArrayList<>();
             rows.forEachRemaining(page::add);
-            return page;
+            return Optional.of(page);
+        } catch (Settlements.Unfinished _) {
+            return Optional.empty();
         } catch (MalformedException wrong) {
             throw new Breach("the feed can't be read: " + wrong.getMessage());
         }

@@ -20,7 +20,8 @@ import pay.tessaly.engine.gateway.Settlements.Row;
  * break. A row with a stray comma, quote or line break is not, since it would be the same at every try.
  *
  * <p>A cell's text can look like anything, so the page alone doesn't always show where a row ends. That is never guessed: the
- * gateway is asked for a page of that row alone.
+ * gateway is asked for a page of that row alone. A page of well-formed CSV can mislead only at its end, since elsewhere a
+ * row too many or too few puts the next seq out of order. So its last row vouches for all.
  */
 final class FeedPage implements Iterator<Row> {
     private static final List<String> COLUMNS =
@@ -50,6 +51,20 @@ final class FeedPage implements Iterator<Row> {
     private int start;
     private String fault = "";
 
+    /** Why the rows stop before the page does, though nothing is wrong with it. */
+    private String interruption = "";
+
+    /** The rows that start before this end where CSV says. */
+    private int wellFormedUpTo;
+
+    /** How far {@link #trustIfWellFormed} has looked. */
+    private int judgedUpTo;
+
+    /** The last row of a well-formed page and where it starts, until the gateway has been asked for it. Otherwise 0. */
+    private long vouchingSeq;
+
+    private int vouchingStart;
+
     FeedPage(byte[] csv, long afterSeq, int limit) {
         boolean isWide = csv.length > 1 && (csv[0] & 0xFE) == 0xFE && (csv[1] & 0xFE) == 0xFE;
         text = new String(csv, isWide ? UTF_16 : UTF_8);
@@ -69,6 +84,39 @@ final class FeedPage implements Iterator<Row> {
         }
     }
 
+    /** Judges the rest of the page, from the next row on. */
+    private void trustIfWellFormed() {
+        long rowsSeq = seq;
+        int lastStart = start;
+        int afterMoney = 0;
+        int afterEarlierMoney = 0;
+        for (int at = start; at < text.length(); rowsSeq++) {
+            FeedRecord record = FeedRecord.at(text, at);
+            judgedUpTo = record.end();
+            if (rowsSeq > lastAskedSeq || numberAt(at) != rowsSeq || !isWellFormed(record)) {
+                return;
+            }
+            lastStart = at;
+            at = pastLineBreaks(record.end());
+            if (hasMoney(record)) {
+                afterEarlierMoney = afterMoney;
+                afterMoney = at;
+            }
+        }
+        // What follows may be one row, whose texts weren't quoted.
+        wellFormedUpTo = afterEarlierMoney;
+        vouchingSeq = rowsSeq - 1;
+        vouchingStart = lastStart;
+    }
+
+    private boolean isWellFormed(FeedRecord record) {
+        return record.isClean()
+                && record.cells().size() == columns
+                && record.cells().stream()
+                        .limit(COLUMNS.size())
+                        .allMatch(cell -> cell.chars().noneMatch(each -> FeedRecord.isLineBreak((char) each)));
+    }
+
     /**
      * Cuts rows off for as long as their ends are sure. The rows can be taken once it returns 0.
      *
@@ -81,9 +129,13 @@ final class FeedPage implements Iterator<Row> {
                 break;
             }
             FeedRecord record = FeedRecord.at(text, start);
-            int end = sureEnd(record);
+            int end = start < wellFormedUpTo ? pastLineBreaks(record.end()) : sureEnd(record);
+            if (end < 0 && start > judgedUpTo) {
+                trustIfWellFormed();
+                continue;
+            }
             if (end < 0) {
-                return seq;
+                return vouchingSeq > 0 ? vouchingSeq : seq;
             }
             add(pastLineBreaks(record.end()) == end ? record : FeedRecord.whole(textUpTo(end)), end);
         }
@@ -118,13 +170,22 @@ final class FeedPage implements Iterator<Row> {
     }
 
     /**
-     * Cuts the next row off as long as it is on a page of its own.
+     * Takes the page of the row that {@link #cut} asked for. Unless that vouches for all, it cuts the next row off as long as it is there.
      *
      * @return whether that has taken all the rest, which {@link #requireNext} must then confirm
      */
     boolean cutAs(byte[] csv) {
-        FeedPage alone = new FeedPage(csv, seq - 1, 1);
+        FeedPage alone = new FeedPage(csv, (vouchingSeq > 0 ? vouchingSeq : seq) - 1, 1);
         String row = alone.textUpTo(alone.text.length());
+        if (vouchingSeq > 0) {
+            vouchingSeq = 0;
+            if (alone.fault.isEmpty()
+                    && text.startsWith(row, vouchingStart)
+                    && pastLineBreaks(vouchingStart + row.length()) == text.length()) {
+                wellFormedUpTo = text.length();
+            }
+            return false;
+        }
         int end = start + row.length();
         if (!alone.fault.isEmpty()
                 || row.isEmpty()
@@ -143,6 +204,21 @@ final class FeedPage implements Iterator<Row> {
         if (!next.fault.isEmpty() || (next.start < next.text.length() && next.numberAt(next.start) != seq)) {
             fault = "what follows row " + (seq - 1) + " is no row";
         }
+    }
+
+    /**
+     * Ends the page with the rows that are sure, since a further read has failed.
+     *
+     * @return whether there are any
+     */
+    boolean interrupt(String why) {
+        if (start == text.length()) {
+            // It still lacks requireNext.
+            rows.removeLast();
+            seq--;
+        }
+        interruption = why;
+        return !rows.isEmpty();
     }
 
     private void add(FeedRecord row, int end) {
@@ -195,6 +271,9 @@ final class FeedPage implements Iterator<Row> {
     public boolean hasNext() {
         if (rows.isEmpty() && !fault.isEmpty()) {
             throw new MalformedException(fault);
+        }
+        if (rows.isEmpty() && !interruption.isEmpty()) {
+            throw new Settlements.Unfinished(interruption);
         }
         return !rows.isEmpty();
     }

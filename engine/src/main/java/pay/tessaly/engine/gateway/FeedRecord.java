@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param end where its last cell ends in the text
  * @param isClosed false if the text ended inside quotes
+ * @param isClean whether its quotes are as RFC 4180 has them
  */
-record FeedRecord(List<String> cells, int end, boolean isClosed) {
+record FeedRecord(List<String> cells, int end, boolean isClosed, boolean isClean) {
     /** It ends at the first line break that isn't quoted. */
     static FeedRecord at(String text, int start) {
         return read(text, start, false);
@@ -26,15 +27,17 @@ record FeedRecord(List<String> cells, int end, boolean isClosed) {
 
     private static FeedRecord read(String text, int start, boolean isWhole) {
         List<String> cells = new ArrayList<>();
+        boolean isClean = true;
         int at = start;
         while (true) {
             String quoted = "";
+            int cell = at;
             if (text.startsWith("\"", at)) {
                 int close = closingQuote(text, at + 1);
                 quoted = text.substring(at + 1, close).replace("\"\"", "\"");
                 if (close == text.length()) {
                     cells.add(quoted);
-                    return new FeedRecord(cells, close, false);
+                    return new FeedRecord(cells, close, false, false);
                 }
                 at = close + 1;
             }
@@ -43,9 +46,10 @@ record FeedRecord(List<String> cells, int end, boolean isClosed) {
                 at++;
             }
             String plain = text.substring(from, at);
+            isClean &= from == cell ? plain.indexOf('"') < 0 : plain.isEmpty();
             cells.add(quoted.concat(isWhole ? plain.replaceAll("[\r\n]+", " ") : plain));
             if (!text.startsWith(",", at)) {
-                return new FeedRecord(cells, at, true);
+                return new FeedRecord(cells, at, true, isClean);
             }
             at++;
         }

@@ -124,6 +124,9 @@ final class GatewayIdentity {
             // An older node gets no mark from some rows that aren't understood, and would take ours for another feed's.
             boolean mayMarkAny = mark != null || level.atLeast(FeatureLevel.V0_4);
             first = row != null && (mayMarkAny || !row.movement().type().isUnknown()) ? row.mark() : "";
+        } catch (Settlements.Unfinished _) {
+            onFailure();
+            return;
         } catch (MalformedException _) {
             // A feed that can't be read gives no mark, and must not stop payments for that.
             if (mark != null) {

@@ -23,9 +23,16 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) impleme
             then.accept(page);
             return;
         }
-        fetch(unsure - 1, 1, failed, alone -> {
+        Consumer<String> interrupted = why -> {
+            if (page.interrupt(why)) {
+                then.accept(page);
+            } else {
+                failed.accept(why);
+            }
+        };
+        fetch(unsure - 1, 1, interrupted, alone -> {
             if (page.cutAs(alone)) {
-                fetch(unsure, 1, failed, next -> {
+                fetch(unsure, 1, interrupted, next -> {
                     page.requireNext(next);
                     then.accept(page);
                 });

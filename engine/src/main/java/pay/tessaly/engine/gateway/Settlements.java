@@ -26,9 +26,19 @@ public interface Settlements {
         }
     }
 
+    /** Comes after the last row of a page whose rest couldn't be read. Those rows are right, but the feed doesn't end with them. */
+    final class Unfinished extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public Unfinished(String why) {
+            super(why);
+        }
+    }
+
     /**
      * Reads the rows after a position; fewer than the limit means the end. It answers once, later, on the reactor, with
-     * the rows or with why there are none. The rows are parsed as they are taken, on any thread, which may throw {@link MalformedException}.
+     * the rows or with why there are none. The rows are parsed as they are taken, on any thread, which may throw {@link MalformedException}
+     * or {@link Unfinished}.
      */
     void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed);
 

@@ -259,16 +259,81 @@ class FeedReadingTest {
 
     /** From an adapter that has these rows. */
     private static List<Settlements.Row> read(String header, List<String> rows, int afterSeq, int limit) {
-        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
+        List<Settlements.Row> read = new ArrayList<>();
+        new HttpSettlements(adapter(header, rows), "key")
+                .read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
+        return read;
+    }
+
+    private static HttpGateway.Endpoint adapter(String header, List<String> rows) {
+        return (request, timeoutMs, then) -> {
             String[] asked = request.target().split("\\D+", -1);
             int after = Integer.parseInt(asked[asked.length - 2]);
             int count = Integer.parseInt(asked[asked.length - 1]);
             answering(header + rows.stream().skip(after).limit(count).collect(Collectors.joining()))
                     .send(request, timeoutMs, then);
         };
+    }
+
+    /** It answers so many requests, and then no more. */
+    private static Settlements tiring(List<String> rows, int answers) {
+        int[] asked = {0};
+        return new HttpSettlements(
+                (request, timeoutMs, then) -> {
+                    if (++asked[0] > answers) {
+                        then.accept(new Response(429, Headers.NONE, new byte[0]));
+                    } else {
+                        adapter(HEADER, rows).send(request, timeoutMs, then);
+                    }
+                },
+                "key");
+    }
+
+    /** In a text, the number is the next row's seq. Only a last row that leaves a doubt is asked for again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"USD,7,\"Shop\n%d, rue de Rivoli\"", "USD,7,\"\n%d,forged,fee,,,USD,9,t\"", ",,notice %d"})
+    void aWellFormedPageCostsNoRequestForEachRow(String rest) {
+        List<String> rows = IntStream.rangeClosed(1, 300)
+                .mapToObj(seq -> seq + ",op,fee,,," + rest.formatted(seq + 1) + '\n')
+                .collect(Collectors.toCollection(ArrayList::new));
         List<Settlements.Row> read = new ArrayList<>();
-        new HttpSettlements(feed, "key").read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
-        return read;
+
+        tiring(rows, 2).read(0, 1000, page -> page.forEachRemaining(read::add), _ -> {});
+        assertThat(read).hasSize(300);
+
+        read.clear();
+        rows.addAll(List.of("301,op,fee,,,USD,7,t\n", "302,op,fee,,,USD,7,t\n"));
+        tiring(rows, 1).read(0, 1000, page -> page.forEachRemaining(read::add), _ -> {});
+        assertThat(read).hasSize(302);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 20, 21})
+    void aFurtherReadThatFailsKeepsTheSureRowsAndIsNotTheEnd(int answers) {
+        List<String> rows = IntStream.rangeClosed(1, 20)
+                .mapToObj(seq -> "%d,op%d,fee,,,USD,7,Shop\n%d, rue de Rivoli\n".formatted(seq, seq, seq + 1))
+                .toList();
+        List<Settlements.Row> read = new ArrayList<>();
+        List<Integer> ends = new ArrayList<>();
+
+        for (int tries = 0; tries < rows.size() && ends.isEmpty(); tries++) {
+            try {
+                tiring(rows, answers)
+                        .read(
+                                read.size(),
+                                100,
+                                page -> {
+                                    page.forEachRemaining(read::add);
+                                    ends.add(read.size());
+                                },
+                                _ -> {});
+            } catch (Settlements.Unfinished unfinished) {
+                assertThat(unfinished).hasMessage("status 429");
+            }
+        }
+
+        assertThat(ends).containsExactly(20);
+        assertThat(read).isEqualTo(read(rows, 0, 100));
     }
 
     @ParameterizedTest
