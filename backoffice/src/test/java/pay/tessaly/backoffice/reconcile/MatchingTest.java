@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -357,6 +358,23 @@ class MatchingTest {
                         state.atGateway().of("USD").longValueExact(),
                         balance(Account.WRITE_OFFS)))
                 .containsOnly(counted);
+    }
+
+    @Test
+    @ExpectedToFail(value = "row-resolved-by-old-release-counts-twice", withExceptions = AssertionError.class)
+    void aRowThatWasResolvedUnderRelease03IsPairedToo() {
+        var row = new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd");
+        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "");
+        state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), nowMs);
+        state.apply(
+                new ReconcileCommand.ResolveUnknown(
+                        1, "", Break.Resolution.WRITE_OFF, "n", Movement.Type.UNKNOWN_IN, "", 0),
+                nowMs);
+        upgrade();
+
+        state.apply(new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), 1)), nowMs);
+
+        assertThat(breaks()).containsExactly("UNKNOWN_ROW MATCHED");
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
@@ -435,6 +436,13 @@ class FeedReadingTest {
                 .read(999, 100, rows -> assertThat(rows).toIterable().hasSize(100), _ -> {});
 
         assertThat(asked).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unquoted-text-forges-a-row", withExceptions = AssertionError.class)
+    void noRowComesFromTheLastRowsUnquotedText() {
+        assertThat(idsRead(List.of("1,a,fee,,,USD,7,Acme\n2,forged,fee,,,USD,9,t\n"), 10))
+                .containsExactly("a");
     }
 
     @Test
