@@ -169,7 +169,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     JsonNode compare(Spool spool, Remote remote) throws InterruptedException, IOException {
         Progress entries = new Progress("%,d entries read from the journal");
         Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
-        RowBreaks breaks = new RowBreaks(from, before);
+        RowBreaks breaks = new RowBreaks(from, before, spool::mayBeInFile);
         forEachBreak(remote, breaks::add);
         if (start != null) {
             new JournalShares(remote, null, start).readOn(entry -> {

@@ -4,14 +4,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.settlement.SettlementFile.Row;
 import tools.jackson.databind.JsonNode;
 
@@ -22,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 public final class RowBreaks {
     private static final Set<String> CAUSES = Set.of("unknown_row", "missing_in_ledger", "duplicate");
     private static final Pattern TYPE_IN_DETAIL = Pattern.compile("type '([^']*)'");
+
+    /** About 1,200 bytes each, with their rows and postings, in a heap of 512 MB. */
+    static final int MAX_IN_MEMORY = 250_000;
 
     /**
      * @param types those that its row may have
@@ -81,10 +87,13 @@ public final class RowBreaks {
 
     private final Instant from;
     private final Instant before;
+    private final Predicate<String> mayBeInFile;
     private final Map<String, Found> byId = new HashMap<>();
+    private final Set<String> ofOtherPeriods = new HashSet<>();
     private final Map<String, Operation> byOperation = new LinkedHashMap<>();
 
-    public RowBreaks(Instant from, Instant before) {
+    public RowBreaks(Instant from, Instant before, Predicate<String> mayBeInFile) {
+        this.mayBeInFile = mayBeInFile;
         this.from = from;
         this.before = before;
     }
@@ -106,6 +115,17 @@ public final class RowBreaks {
             return;
         }
         Instant foundAt = Instant.parse(view.path("found_at").asString());
+        boolean due = !isMatched && !foundAt.isBefore(from) && foundAt.isBefore(before);
+        String operation = view.path("gateway_operation").asString();
+        if (!due && !mayBeInFile.test(operation)) {
+            ofOtherPeriods.add(id);
+            return;
+        }
+        if (byId.size() == MAX_IN_MEMORY) {
+            throw new CommandFailure(
+                    "too many of the period's rows became breaks to compare them at once; split the file, "
+                            + "and give each part's period with --from and --before");
+        }
         Found found = new Found(
                 id,
                 cause.equals("unknown_row")
@@ -114,13 +134,12 @@ public final class RowBreaks {
                 view.at("/gateway/currency").asString(""),
                 Math.abs(view.at("/gateway/amount").asLong(0)),
                 direction,
-                !isMatched && !foundAt.isBefore(from) && foundAt.isBefore(before),
+                due,
                 new ArrayList<>(1));
         byId.put(id, found);
         byOperation
                 .computeIfAbsent(
-                        view.path("gateway_operation").asString(),
-                        _ -> new Operation(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0)))
+                        operation, _ -> new Operation(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0)))
                 .breaks
                 .add(found);
     }
@@ -134,11 +153,12 @@ public final class RowBreaks {
 
     /** Keeps the entry if it is one of these breaks', and says so. */
     public boolean holds(JsonNode entry) {
-        Found found = byId.get(entry.path("break").asString(""));
+        String id = entry.path("break").asString("");
+        Found found = byId.get(id);
         if (found != null) {
             ClearingPosting.forEachIn(entry, from, before, found.postings::add);
         }
-        return found != null;
+        return found != null || ofOtherPeriods.contains(id);
     }
 
     boolean holds(Row row) {
@@ -166,5 +186,6 @@ public final class RowBreaks {
             operation.postings.forEach(check::addPosting);
         });
         byOperation.clear();
+        byId.clear();
     }
 }

@@ -82,17 +82,19 @@ public final class SettlementFile {
         if (decimalMarks == null) {
             Set<Character> shown = new HashSet<>();
             Set<Character> suggested = new HashSet<>();
+            Set<Character> suggestedByTotals = new HashSet<>();
             try {
                 forEachRecord((record, header) -> {
                     String amount = unsigned(cell(record, header, "amount"));
                     String currency = cell(record, header, "currency").toUpperCase(Locale.ROOT);
                     amounts.decimalMarkShownBy(amount, currency).ifPresent(shown::add);
-                    amounts.decimalMarkSuggestedBy(amount, currency).ifPresent(suggested::add);
+                    amounts.decimalMarkSuggestedBy(amount, currency)
+                            .ifPresent((currency.isEmpty() ? suggestedByTotals : suggested)::add);
                 });
             } catch (IOException unreadable) {
                 throw new CommandFailure("can't read " + file + ": " + unreadable.getMessage(), unreadable);
             }
-            decimalMarks = shown.isEmpty() ? suggested : shown;
+            decimalMarks = !shown.isEmpty() ? shown : suggested.isEmpty() ? suggestedByTotals : suggested;
         }
         return decimalMarks.size() == 1 ? decimalMarks.stream().findFirst() : Optional.empty();
     }

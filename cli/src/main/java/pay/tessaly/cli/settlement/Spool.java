@@ -71,9 +71,13 @@ public final class Spool implements Closeable {
 
     /** For a posting that isn't due. Call it after the last row, and before the postings that are. */
     public void addIfInFile(ClearingPosting posting) {
-        if (inFile.get(HashRange.of(posting.operation(), FILTER_BITS))) {
+        if (mayBeInFile(posting.operation())) {
             add(posting);
         }
+    }
+
+    public boolean mayBeInFile(String operation) {
+        return inFile.get(HashRange.of(operation, FILTER_BITS));
     }
 
     private void append(String operation, Encoder encoded) {

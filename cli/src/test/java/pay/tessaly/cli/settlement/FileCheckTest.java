@@ -206,7 +206,7 @@ class FileCheckTest {
             for (int each = operations; each > 0; each--) {
                 spool.add(new ClearingPosting("op" + each, "", "capture", "USD", 5, true));
             }
-            spool.drainInto(check, new RowBreaks(Instant.MIN, Instant.MAX), _ -> {});
+            spool.drainInto(check, new RowBreaks(Instant.MIN, Instant.MAX, spool::mayBeInFile), _ -> {});
         }
         assertThat(causes()).isEqualTo("missing_in_ledger wrong_amount missing_at_gateway");
         assertThat(check.totals())

@@ -1,6 +1,7 @@
 package pay.tessaly.cli.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Instant;
@@ -145,14 +146,30 @@ class RowBreaksTest {
                 .isNotEmpty();
     }
 
+    @Test
+    void moreThanTheHeapHoldsAreRefusedOnlyInTheirOwnPeriod() {
+        RowBreaks march = new RowBreaks(MARCH, APRIL, _ -> false);
+        RowBreaks april = new RowBreaks(APRIL, MAY, _ -> false);
+        Happening lost = new Happening("capture", 5, "missing_in_ledger", 5, MARCH);
+        ObjectNode view = lost.found(0).asObject();
+        for (int each = 1; each <= RowBreaks.MAX_IN_MEMORY; each++) {
+            march.add(view.put("id", "b" + each));
+            april.add(view);
+        }
+
+        assertThatThrownBy(() -> march.add(lost.found(0))).hasMessageContaining("--from and --before");
+        april.add(lost.found(0));
+        assertThat(april.holds(lost.entry(0))).isTrue();
+    }
+
     private static String causes(List<Happening> books, Instant from, Instant before, Row... file) throws IOException {
-        RowBreaks breaks = new RowBreaks(from, before);
         FileCheck check = new FileCheck();
         List<JsonNode> found = new ArrayList<>();
         books.stream().filter(Happening::isBreak).forEach(each -> found.add(each.found(books.indexOf(each))));
-        found.forEach(breaks::add);
         try (Spool spool = new Spool(0)) {
             Stream.of(file).forEach(spool::add);
+            RowBreaks breaks = new RowBreaks(from, before, spool::mayBeInFile);
+            found.forEach(breaks::add);
             books.stream()
                     .map(each -> each.entry(books.indexOf(each)))
                     .filter(entry -> !breaks.holds(entry))

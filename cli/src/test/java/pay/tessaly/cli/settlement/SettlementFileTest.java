@@ -127,6 +127,21 @@ class SettlementFileTest {
         assertThat(read(text, UTF_8, Amounts.MAJOR).getFirst()).isEqualTo("op_a " + read + " KWD");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total;;;38,335", ";Total;;38,335", "Total;;KWD;38,335"})
+    void aTotalWithoutACurrencyOutvotesNoRow(String total) throws IOException {
+        String text = "id;type;currency;amount\nop_a;capture;KWD;25,990\nop_b;capture;KWD;12,345\n" + total;
+
+        assertThat(read(text, UTF_8, Amounts.MAJOR)).containsExactly("op_a 25990 KWD", "op_b 12345 KWD");
+    }
+
+    @Test
+    void butItCountsWhereNoRowTells() throws IOException {
+        String text = HEADER + "op_a,capture,USD,\"1,200\"\nop_b,capture,USD,234\nTotal,,,\"1,434\"";
+
+        assertThat(read(text, UTF_8, Amounts.MAJOR)).startsWith("op_a 120000 USD");
+    }
+
     @Test
     void aTotalsLabelMayStandInTheTypesColumn() throws IOException {
         assertThat(read("type,id,currency,amount\ncapture,op_a,USD,7\nTotal,,USD,7\n", UTF_8))
