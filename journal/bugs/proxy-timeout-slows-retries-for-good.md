@@ -1,7 +1,16 @@
 # proxy-timeout-slows-retries-for-good
 
-**Found by** a model-run test of the fix of [receiver-behind-proxy-never-catches-up](receiver-behind-proxy-never-catches-up.md), which caused it. It is **open**: no fix has been tried, and it has no test.
+**Found by** a model-run test of the fix of [receiver-behind-proxy-never-catches-up](receiver-behind-proxy-never-catches-up.md), which caused it. It is **open** in part.
 
 **How it shows.** In an outage a proxy answers 504 after 2 s. The receiver comes back, and answers in 1.2 to 1.5 s. It then needs 80 to 100 s to catch up, where it needed under 20.
 
 **Cause.** `DeliveryWindow` keeps the 504's time as the timeout, and no success resets it, so every answer counts as slow. That fix stays, since before it a slow receiver never caught up.
+
+**Fix.** An answer that takes clearly longer than the proxy waited puts the node's own timeout back. That costs nothing.
+
+**What is left.** A receiver whose answers take from half to five quarters of that wait. From outside it looks like one with a queue that is about to outlast the proxy.
+
+**What we tried.** Counting as slow only what is nearer to the timeout than to the quickest answer since the outage. That mended this case. But a receiver with a queue also answers
+slowly after a run of 504s, so the window grew again: behind a proxy of 5 s it took 1,615 of 4,600 events in time, and 2,449 when each 504 also halved the window. Both changes were undone.
+
+**Tests.** `SlowReceiverTest.oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp`. `soDoesOneThatTakesNearlyAsLong` is expected to fail.

@@ -112,6 +112,8 @@ final class DeliveryWindow {
         lastHung = status == 0 && (lastHung || !overtaken);
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
+            // An answer that the proxy's timeout would have cut off shows that it was one for connecting.
+            timeoutMs = tookMs > timeoutMs * 5 / 4 ? Delivery.TIMEOUT_MS : timeoutMs;
             failuresInARow = 0;
             pauses = 0;
             retriesAhead = Math.clamp(retriesAhead + (tookMs < timeoutMs / 2 ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -25,6 +26,41 @@ class SlowReceiverTest {
     private long freeAtMs;
     private int requests;
     private int sales;
+
+    @Test
+    void oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp() {
+        expectToCatchUpAfterAnOutage(2800);
+    }
+
+    @Test
+    @ExpectedToFail(value = "proxy-timeout-slows-retries-for-good", withExceptions = AssertionError.class)
+    void soDoesOneThatTakesNearlyAsLong() {
+        expectToCatchUpAfterAnOutage(1400);
+    }
+
+    /** Afterwards it takes any number of events at once. */
+    private void expectToCatchUpAfterAnOutage(long takesMs) {
+        answer(204, 20);
+        world.found();
+        world.gateway().setWeather(Weather.INSTANT);
+        world.client().await("PUT", "/v1/webhooks/slow", "{\"url\": \"http://shop/slow\"}");
+        sell(200, 50);
+        answer(504, 2000);
+        sell(600, 75);
+        answer(204, takesMs);
+        time.passMs(60_000);
+
+        assertThat(takenInTime.size()).isEqualTo(sales);
+    }
+
+    private void answer(int status, long afterMs) {
+        world.receiveWebhooks((request, respond) -> {
+            if (status == 204) {
+                takenInTime.add(request.headers().get("webhook-id"));
+            }
+            time.afterMs(afterMs, () -> respond.accept(new Response(status, Headers.NONE, new byte[0])));
+        });
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {600_000, 10_000, 5000})
