@@ -4,11 +4,16 @@
 
 **How it showed.** A schedule without `first_at` was made after the backup, and its run's payout stayed pending. The operator made the schedule again, and didn't send the payout again, as the manual allowed for an active schedule. The next run paid it again.
 
-**Cause.** Such a schedule counts from the moment that it is made, which only the lost log had. So the search went by other times. The manual's exemption came with that search, and was wrong.
+**Cause.** Such a schedule counts from the moment that it is made, which only the lost log had. So the same request made a schedule with other times, and the search went by those. The manual's exemption came with that search, and was wrong.
 
-**Fix.** The exemption is gone: every pending payout must be sent again, and a schedule is made again with its old first time. If neither is done, this is [the payout that nobody names](resume-pays-beside-pending-payout.md), and stays open.
-The lost id could name any second of an interval, so a daily schedule would take 86,400 searches for each seller.
+**Fix.** The exemption is gone. That alone left the repeated request to succeed and do the wrong thing. So until the resume, a restored cluster refuses a new schedule that has no `first_at`, and asks for the old first time. With that the search finds the payouts.
+A schedule that is in the backup can still be repeated as it was.
 
-**Cost.** None.
+Two ways to do without the old time were weighed, and neither was built. The lost ids could name any second since the backup, which is 3,600 searches for each seller and hour.
+Or the default times could follow from the request alone, but the first run is promised for one interval from now, and is named after that time.
 
-**Test.** `LostScheduleTest.aScheduleThatIsMadeAgainWithItsFirstTimeIsSearchedFor`. `andWithout` is expected to fail.
+**What is left.** An operator who gives another time, or makes the schedule only after the resume, and who doesn't send its pending payouts again either, meets [the payout that nobody names](resume-pays-beside-pending-payout.md).
+
+**Cost.** Before the resume, a schedule that is really new needs a `first_at` too.
+
+**Test.** `LostScheduleTest.aScheduleThatIsMadeAgainIsSearchedForAtItsOldTimes`.

@@ -12,6 +12,7 @@ Waiting doesn't help, since nothing bounds how long a bank takes. [The other opt
 Two parts were narrowed. A pending payout that *is* sent again used to get 503 for as long as the balance didn't cover it or its seller was held, and so stayed unknown. It is now booked whatever the balance.
 A run that is made again [gives way](resent-payout-waits-for-operator.md) to the pending payouts under its id, and a schedule makes its last run again by itself.
 The proof doesn't hold for a schedule's earlier runs, whose ids follow from the backup. [Theirs are searched for](schedule-repays-pending-payouts-after-restore.md).
+It does hold for a schedule from after the backup, unless that is [made again with its old times](remade-schedule-repays-pending-payouts.md) before the resume.
 And no restored node can stop an old one, so the manual's step 4 replaces the gateway's key.
 
 **Test.** `UntracedTest.aPendingPayoutThatNobodyNamesIsNotPaidAgain` is expected to fail. `RecoveryTest.whatTheGatewayTookIsBookedBehindAChargeback` has the part that is fixed.

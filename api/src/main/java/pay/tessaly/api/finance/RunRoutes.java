@@ -8,9 +8,11 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -126,7 +128,21 @@ public final class RunRoutes {
             throw body.invalid("first_at", "must be after 1970");
         }
         var plan = new Schedule.Plan(terms(body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
-        writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan));
+        new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
+                .check(
+                        () -> requireTimesIfRestored(exchange, body),
+                        _ -> true,
+                        () -> writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan)));
+    }
+
+    /** Counted from now, a schedule of the lost cluster's would get other times, and its pending payouts wouldn't be found. */
+    private static void requireTimesIfRestored(Exchange exchange, Fields body) {
+        if (!body.has("first_at") && !RecoveryStage.of(exchange.placement()).hasResumed()) {
+            throw body.invalid(
+                    "first_at",
+                    "is needed until `tpay recover --resume`. If the lost cluster had this schedule, give its first time"
+                            + " there, or its pending payouts can be paid again");
+        }
     }
 
     private static void stopSchedule(Exchange exchange) {

@@ -36,7 +36,7 @@ calls:
   PUT /v1/payout-schedules/{id}:
     operationId: addPayoutSchedule
     summary: Start a run at fixed intervals
-    description: The id has at most 40 characters.
+    description: The id has at most 40 characters. In a restored cluster, a new schedule needs `first_at` until the resume.
     body: PayoutScheduleRequest
     answers: {200: PayoutSchedule}
   GET /v1/payout-schedules/{id}:

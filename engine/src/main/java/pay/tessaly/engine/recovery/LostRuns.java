@@ -24,8 +24,8 @@ import pay.tessaly.money.saga.Saga;
 
 /**
  * Books, before the resume, the payouts of the lost cluster's runs whose ids can be known: those that were open in the backup, and
- * each schedule's last. Pending ones have no row. A schedule's run starts only once the one before has no payout pending, so each
- * seller's are searched for from its latest time back to the latest at which anybody had one.
+ * each schedule's since then. Pending ones have no row. A run that paid says nothing of earlier ones, since the lost cluster may itself
+ * have been restored, and have started it beside their payouts. The latest times come first, as an operator may cut the search short.
  */
 final class LostRuns {
     private static final int MAX_SEARCHES = 128;
@@ -41,12 +41,20 @@ final class LostRuns {
         final LongFunction<String> runIdAt;
         final long everyMs;
         final long latestMs;
-        long earliestMs;
+        final long earliestMs;
+
+        /** The time that is being searched for, and the next account at it. */
         long timeMs;
 
-        /** Accounts are only ever added, also by the sales that are sent again meanwhile. */
         int account;
 
+        /** How many accounts have had every later time. Accounts are only ever added, also by the sales that are sent again meanwhile. */
+        int joined;
+
+        /** The next time of the first account that hasn't. */
+        long joiningMs;
+
+        boolean hasSellers;
         int unanswered;
 
         Walk(Schedule schedule, long backupAtMs, long promotedAtMs) {
@@ -57,6 +65,7 @@ final class LostRuns {
             latestMs = schedule.lastTimeBy(promotedAtMs);
             earliestMs = Math.max(schedule.plan().firstAtMs(), schedule.lastTimeBy(backupAtMs));
             timeMs = latestMs;
+            joiningMs = latestMs;
         }
 
         /** It has the one time 0. */
@@ -66,6 +75,11 @@ final class LostRuns {
             runIdAt = _ -> run.id();
             everyMs = 1;
             latestMs = 0;
+            earliestMs = 0;
+        }
+
+        boolean concerns(SellerAccounts accounts) {
+            return !accounts.seller().isEmpty() && accounts.currency().equals(currency);
         }
     }
 
@@ -144,36 +158,52 @@ final class LostRuns {
         int left = STEPS_A_TURN;
         for (Walk walk : walks.values()) {
             while (left > 0 && walk.unanswered < MAX_SEARCHES && hasMore(walk)) {
-                SellerAccounts next = accounts().get(walk.account);
+                boolean isJoining = walk.joined < accounts().size();
+                SellerAccounts next = accounts().get(isJoining ? walk.joined : walk.account);
                 left -= next.costOfReading();
-                step(walk, next);
+                if (isJoining) {
+                    join(walk, next);
+                } else {
+                    step(walk, next);
+                }
             }
         }
     }
 
     private boolean hasMore(Walk walk) {
-        return walk.latestMs >= walk.earliestMs && walk.account < accounts().size();
+        return walk.latestMs >= walk.earliestMs
+                && (walk.joined < accounts().size() || (walk.hasSellers && walk.timeMs >= walk.earliestMs));
+    }
+
+    private void join(Walk walk, SellerAccounts accounts) {
+        long timeMs = walk.joiningMs;
+        walk.hasSellers |= walk.concerns(accounts);
+        if (walk.concerns(accounts) && timeMs > walk.timeMs) {
+            walk.joiningMs -= walk.everyMs;
+            search(walk, accounts.seller(), timeMs);
+        } else {
+            walk.joined++;
+            walk.joiningMs = walk.latestMs;
+        }
     }
 
     private void step(Walk walk, SellerAccounts accounts) {
         long timeMs = walk.timeMs;
-        if (timeMs < walk.earliestMs
-                || accounts.seller().isEmpty()
-                || !accounts.currency().equals(walk.currency)) {
-            walk.account++;
-            walk.timeMs = walk.latestMs;
-            return;
+        if (++walk.account == walk.joined) {
+            walk.account = 0;
+            walk.timeMs -= walk.everyMs;
         }
-        walk.timeMs -= walk.everyMs;
-        String id = Run.PAYOUT_PREFIX + walk.runIdAt.apply(timeMs);
-        if (ledger.find(Saga.key(accounts.seller(), id)) != null) {
-            walk.earliestMs = timeMs;
-        } else {
-            search(walk, timeMs, new OperationRef(OperationRef.Kind.PAYOUT, accounts.seller(), id, 1));
+        if (walk.concerns(accounts)) {
+            search(walk, accounts.seller(), timeMs);
         }
     }
 
-    private void search(Walk walk, long timeMs, OperationRef ref) {
+    private void search(Walk walk, String seller, long timeMs) {
+        String id = Run.PAYOUT_PREFIX + walk.runIdAt.apply(timeMs);
+        if (ledger.find(Saga.key(seller, id)) != null) {
+            return;
+        }
+        var ref = new OperationRef(OperationRef.Kind.PAYOUT, seller, id, 1);
         String currency = walk.currency;
         walk.unanswered++;
         searches.find(ref, () -> walk.equals(walks.get(walk.key)), result -> {
@@ -182,9 +212,6 @@ final class LostRuns {
                     .filter(each -> each.amount() > 0 && each.isFor(each.amount(), currency))
                     .max(GatewayOperation.FURTHEST_LAST)
                     .orElse(null);
-            if (shown != null) {
-                walk.earliestMs = Math.max(walk.earliestMs, timeMs);
-            }
             if (shown != null && shown.traceStatus() != Trace.Status.DECLINED) {
                 leader.propose(new LedgerCommand.BookPayOut(
                         new LedgerCommand.PayOut(ref.owner(), ref.part(), currency, shown.amount()),
