@@ -11,7 +11,9 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
@@ -36,11 +38,17 @@ final class Copier {
 
     private void begin() {
         if (world.isFaulty() || copies.isEmpty()) {
-            fetch(
-                    "POST",
-                    "/v1/backup",
-                    bytes -> fetchImages(new Copy(Manifest.read(new Decoder(bytes)), new HashMap<>())));
+            fetch("POST", "/v1/backup", this::fetchImages);
         }
+    }
+
+    /** Takes the first one now, and through this node. */
+    void startAt(Machine machine) {
+        world.client().call(machine, "POST", "/v1/backup", "", reply -> take(reply, this::fetchImages));
+    }
+
+    private void fetchImages(byte[] manifest) {
+        fetchImages(new Copy(Manifest.read(new Decoder(manifest)), new HashMap<>()));
     }
 
     private void later() {
@@ -67,15 +75,17 @@ final class Copier {
     }
 
     private void fetch(String method, String target, Consumer<byte[]> then) {
-        world.client().call(method, target, "", reply -> {
-            if (reply.isSuccess()) {
-                then.accept(reply.body().path("data").binaryValue());
-            } else {
-                Violation.unless(reply.isRetriable(), "a backup failed: %s", reply);
-                world.time().count("backups given up", 1);
-                later();
-            }
-        });
+        world.client().call(method, target, "", reply -> take(reply, then));
+    }
+
+    private void take(Reply reply, Consumer<byte[]> then) {
+        if (reply.isSuccess()) {
+            then.accept(reply.body().path("data").binaryValue());
+        } else {
+            Violation.unless(reply.isRetriable(), "a backup failed: %s", reply);
+            world.time().count("backups given up", 1);
+            later();
+        }
     }
 
     /** Adds the histories, which can be fetched at any later time. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,19 @@ final class Shop {
 
     static final Response DOWN = new Response(502, Headers.NONE, new byte[0]);
 
-    final World world = new World(new Timeline(1, null), new Shape(3, 0, 1, 1, 2, 20_000, 86_400_000, 0));
-    final RestoreSteps steps = new RestoreSteps(world);
+    final World world;
+    final RestoreSteps steps;
     private Copier.@Nullable Copy copy;
     private @Nullable Disk backup;
 
     Shop() {
+        this(3, 1, 2);
+    }
+
+    Shop(int nodes, int checkoutShards, int ledgerShards) {
+        world = new World(
+                new Timeline(1, null), new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, 86_400_000, 0));
+        steps = new RestoreSteps(world);
         world.found();
         world.endFaultyTime();
         world.gateway().setWeather(Weather.INSTANT);
@@ -120,8 +128,12 @@ final class Shop {
     }
 
     void backUp() {
+        backUp(Copier::start);
+    }
+
+    void backUp(Consumer<Copier> start) {
         Copier copier = new Copier(world);
-        copier.start();
+        start.accept(copier);
         assertThat(world.time().passUntil(() -> !copier.copies().isEmpty(), 60_000))
                 .isTrue();
         copy = copier.copies().getFirst();
