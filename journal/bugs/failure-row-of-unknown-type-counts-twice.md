@@ -9,7 +9,7 @@
 **Fix.** An unknown row that is resolved as moving a failure's money, in its direction and under its id, is that failure. Whichever of the two comes second closes the break as `matched`, and takes back its entries.
 It isn't closed before an operator gives the direction: it may as well be the operation's own row, with a garbled type.
 
-A row with another id or amount can't be told from a fee or a dispute, and counts as the operator says. So does one that was resolved under 0.3.
+A row with another id or amount can't be told from a fee or a dispute, and counts as the operator says.
 
 **Cost.** One look-up for each failure, and a record for each unknown row that is resolved as money moved.
 

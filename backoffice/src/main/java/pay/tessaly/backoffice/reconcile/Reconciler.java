@@ -164,6 +164,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         }
         boolean moreToMend = mending.work();
         boolean moreToCount = count();
+        resolvedRows.pair(this::propose);
         if ((matching.work(nowMs) || moreToMend || moreToCount) && !workDue) {
             workDue = true;
             leader.later(1, () -> {
@@ -283,6 +284,7 @@ final class Reconciler implements StateMachineExtension.Duty {
                     ReconcileCommand.PostAgain _,
                     ReconcileCommand.Mended _,
                     ReconcileCommand.Told _,
+                    ReconcileCommand.PairResolved _,
                     ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;
@@ -368,7 +370,7 @@ final class Reconciler implements StateMachineExtension.Duty {
             var feeds = Collections.nCopies(matching.cursors().size(), new ShardStatus.Feed(Long.MAX_VALUE, ""));
             return new ShardStatus(state.atGateway(), state.inLedger(), 0, 0, 0, 0, 0, feeds, List.of());
         }
-        boolean isBehind = count() || state.needsMending();
+        boolean isBehind = count() || state.needsMending() || resolvedRows.isPairing();
         boolean rests = !isBehind
                 && matching.waiting() == 0
                 && matching.hasScannedAll()

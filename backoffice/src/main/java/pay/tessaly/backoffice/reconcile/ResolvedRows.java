@@ -1,16 +1,25 @@
 package pay.tessaly.backoffice.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 
-/** What unknown rows add to each gateway's balance, once an operator has said which way their money went. */
+/**
+ * What unknown rows add to each gateway's balance, once an operator has said which way their money went. Those that were
+ * resolved before V0_4 may be failures that are booked too, so they are paired first.
+ */
 final class ResolvedRows {
     private static final int BREAKS_PER_TURN = 200;
+    private static final int PAIRINGS_AT_ONCE = 50;
 
     private record Resolved(int number, String subject, int gateway, String currency, long net) {}
 
@@ -20,6 +29,8 @@ final class ResolvedRows {
     /** The breaks that haven't been looked at. Once an unknown row's is resolved, only a withdrawal changes it. */
     private final BitSet unseen = new BitSet();
 
+    private final BitSet unpaired = new BitSet();
+    private final BitSet proposed = new BitSet();
     private final List<Resolved> resolved = new ArrayList<>();
     private int lastBreak;
     private int withdrawals;
@@ -45,9 +56,30 @@ final class ResolvedRows {
             Break found = state.breaks().find(number);
             if (found != null && found.difference().cause() == Difference.Cause.UNKNOWN_ROW) {
                 count(found);
+                unpaired.set(number, state.isUnpaired(found));
             }
         });
         return closed.cardinality() > BREAKS_PER_TURN;
+    }
+
+    /** Whether a row may still count beside its failure. */
+    boolean isPairing() {
+        return !unpaired.isEmpty() && state.books().level().atLeast(FeatureLevel.V0_4);
+    }
+
+    void pair(Consumer<ReconcileCommand> propose) {
+        if (!isPairing() || state.books().ownership().isFilling()) {
+            return;
+        }
+        for (int number : unpaired.stream().limit(PAIRINGS_AT_ONCE).toArray()) {
+            Break found = requireNonNull(state.breaks().find(number));
+            if (!state.isUnpaired(found) || !state.books().ownership().owns(found.subject())) {
+                unpaired.clear(number);
+            } else if (!proposed.get(number)) {
+                proposed.set(number);
+                propose.accept(new ReconcileCommand.PairResolved(number));
+            }
+        }
     }
 
     private void count(Break found) {

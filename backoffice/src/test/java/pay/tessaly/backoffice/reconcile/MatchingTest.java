@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -360,21 +359,45 @@ class MatchingTest {
                 .containsOnly(counted);
     }
 
-    @Test
-    @ExpectedToFail(value = "row-resolved-by-old-release-counts-twice", withExceptions = AssertionError.class)
-    void aRowThatWasResolvedUnderRelease03IsPairedToo() {
+    @ParameterizedTest
+    @CsvSource({
+        "true, UNKNOWN_IN, MATCHED, 0",
+        "false, UNKNOWN_IN, MATCHED, 0",
+        "true, UNKNOWN_OUT, WRITE_OFF, -5",
+        "false, UNKNOWN_OUT, WRITE_OFF, -5"
+    })
+    void aRowThatWasResolvedUnderRelease03IsPairedToo(
+            boolean isToldFirst, Movement.Type direction, String resolution, long counted) {
         var row = new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd");
         var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "");
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), nowMs);
         state.apply(
-                new ReconcileCommand.ResolveUnknown(
-                        1, "", Break.Resolution.WRITE_OFF, "n", Movement.Type.UNKNOWN_IN, "", 0),
-                nowMs);
+                new ReconcileCommand.ResolveUnknown(1, "", Break.Resolution.WRITE_OFF, "n", direction, "", 0), nowMs);
+        ResolvedRows resolved = new ResolvedRows(state, 1);
+        List<ReconcileCommand> commands = new ArrayList<>();
+        resolved.work();
+        resolved.pair(commands::add);
+        assertThat(commands).isEmpty();
         upgrade();
 
-        state.apply(new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), 1)), nowMs);
+        resolved.pair(commands::add);
+        resolved.pair(commands::add);
+        assertThat(commands).hasSize(1);
+        assertThat(resolved.isPairing()).isTrue();
+        commands.add(isToldFirst ? 0 : 1, new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure("op", 5), 1)));
+        for (int copy = 0; copy < 2; copy++) {
+            commands.forEach(each -> state.apply(ReconcileCommand.read(new Decoder(each.toBytes())), nowMs));
+        }
+        resolved.work();
+        resolved.pair(commands::add);
 
-        assertThat(breaks()).containsExactly("UNKNOWN_ROW MATCHED");
+        assertThat(breaks()).containsExactly("UNKNOWN_ROW " + resolution);
+        assertThat(resolved.isPairing()).isFalse();
+        assertThat(List.of(
+                        resolved.of(0).of("USD").longValueExact(),
+                        state.atGateway().of("USD").longValueExact(),
+                        balance(Account.WRITE_OFFS)))
+                .containsOnly(counted);
     }
 
     @ParameterizedTest

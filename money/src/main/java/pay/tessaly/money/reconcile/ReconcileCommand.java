@@ -81,6 +81,9 @@ public sealed interface ReconcileCommand extends Encodable {
     /** The failures among this many of the shard's late facts have been told. Only the leader proposes it, since V0_4. */
     record Told(int lateFacts) implements ReconcileCommand {}
 
+    /** Pairs an unknown row that was resolved before V0_4 with its failure. Only the leader proposes it, since V0_4. */
+    record PairResolved(int number) implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -109,6 +112,7 @@ public sealed interface ReconcileCommand extends Encodable {
             case Mended() -> out.number(31);
             case FailedElsewhere(Movement failure) -> failure.write(out.number(34));
             case Told(int lateFacts) -> out.number(35).number(lateFacts);
+            case PairResolved(int number) -> out.number(36).number(number);
             case BookRow(Movement row, int gateway) ->
                 row.write(gateway == 0 ? out.number(3) : out.number(32).number(gateway));
             case ResolveUnknown asked -> {
@@ -165,6 +169,7 @@ public sealed interface ReconcileCommand extends Encodable {
             case 31 -> new Mended();
             case 34 -> new FailedElsewhere(Movement.read(in));
             case 35 -> new Told(in.count());
+            case 36 -> new PairResolved(in.count());
             case 81 -> new StartSeries(in.count());
             case 80 ->
                 new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->

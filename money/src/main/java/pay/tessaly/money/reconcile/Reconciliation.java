@@ -76,6 +76,10 @@ public final class Reconciliation implements Encodable {
                 unknownFailures.bookedElsewhere(failure, nowMs);
                 yield Verdict.OK;
             }
+            case ReconcileCommand.PairResolved(int number) -> {
+                pairResolved(requireNonNull(breaks.find(number)), nowMs);
+                yield Verdict.OK;
+            }
             case ReconcileCommand.Told(int count) -> {
                 archive.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
@@ -129,6 +133,26 @@ public final class Reconciliation implements Encodable {
             }
         }
         return Reply.of(requireNonNull(breaks.find(found.number())));
+    }
+
+    /** Whether it is an unknown row's, and has moved money that a failure's booking wouldn't take back. */
+    public boolean isUnpaired(Break found) {
+        Difference row = found.difference();
+        return row.cause() == Difference.Cause.UNKNOWN_ROW
+                && !row.amounts().isEmpty()
+                && !unknownFailures.awaits(row.either(), row.owner(), found.number());
+    }
+
+    private void pairResolved(Break found, long nowMs) {
+        if (!isUnpaired(found) || !books.ownership().owns(found.subject())) {
+            return;
+        }
+        Difference row = found.difference();
+        if (unknownFailures.isBooked(row.either(), row.owner())) {
+            withdraw(found.number(), nowMs);
+        } else {
+            unknownFailures.await(row.either(), row.owner(), found.number());
+        }
     }
 
     /** An unknown row has turned out to be a failure that is booked. */

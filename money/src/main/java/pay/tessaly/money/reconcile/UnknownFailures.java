@@ -34,6 +34,10 @@ record UnknownFailures(Archive archive, Reconciliation state) {
                 Stored.BREAK_INDEX, rowsKey(row, owner), out -> out.list(numbers, (each, to) -> to.number(each)));
     }
 
+    boolean awaits(Movement row, String owner, int breakNumber) {
+        return breaksOf(row, owner).contains(breakNumber);
+    }
+
     void bookedHere(Movement failure, String owner, long nowMs) {
         breaksOf(failure, owner).forEach(number -> state.withdraw(number, nowMs));
     }
