@@ -157,7 +157,12 @@ public final class Discrepancies implements Scenario {
         while (true) {
             long elapsedMs = time.nowMs() - startMs;
             JsonNode status = world.client().get("/v1/reconciliation");
-            if (status.path("at_rest").asBoolean() && status.path("lag_ms").asLong(Long.MAX_VALUE) < elapsedMs) {
+            // A new leader sums the feed again, from the last position that was saved.
+            boolean isSummed = status.at("/feeds/0/balances_up_to").asLong(Long.MAX_VALUE)
+                    >= status.at("/feeds/0/position").asLong();
+            if (status.path("at_rest").asBoolean()
+                    && isSummed
+                    && status.path("lag_ms").asLong(Long.MAX_VALUE) < elapsedMs) {
                 return status;
             }
             Violation.unless(elapsedMs < 60_000, "reconciliation doesn't come to rest: %s", status);

@@ -197,24 +197,28 @@ public final class LateFacts {
         Violation.unless(found.equals(expected), "the legs' breaks should be %s, but are %s", expected, found);
     }
 
-    /** A reversal that fails while its checkout is open is made again, so only a later failure or a win leaves the shopper owed. */
+    /**
+     * A reversal that fails while its checkout is open is made again, so only a later failure or a win leaves the shopper owed.
+     * The order of the checkout's events says which came first. Their times don't, since a clock may go back.
+     */
     void checkReversalsAreRepeated(List<JsonNode> breaks) {
-        List<JsonNode> listed = listed();
+        List<JsonNode> events = Trade.readAll(world, "/v1/events?limit=1000&after=", "", "events");
         for (JsonNode owed : breaks) {
             if (owed.path("cause").asString().equals("under_refunded")
                     && !owed.path("resolution").asString("").equals("matched")) {
-                String finishedAt = world.client()
-                        .get("/v1/checkouts/" + owed.path("checkout").asString())
-                        .path("finished_at")
-                        .asString();
-                long cameBack = listed.stream()
-                        .filter(fact -> fact.path("checkout").equals(owed.path("checkout"))
-                                && fact.path("seller").equals(owed.path("seller")))
-                        .filter(fact -> fact.path("type").asString().equals("chargeback_reversal")
-                                || (fact.path("type").asString().equals("refund_failure")
-                                        && fact.path("booked_at").asString().compareTo(finishedAt) >= 0))
-                        .mapToLong(fact -> fact.path("amount").asLong())
-                        .sum();
+                boolean hasEnded = false;
+                long cameBack = 0;
+                for (JsonNode event : events) {
+                    String type = event.path("type").asString();
+                    JsonNode data = event.path("data");
+                    hasEnded |= type.equals("checkout.compensated")
+                            && data.path("id").equals(owed.path("checkout"));
+                    if ((type.equals("chargeback.reversed") || (type.equals("refund.returned") && hasEnded))
+                            && data.path("checkout").equals(owed.path("checkout"))
+                            && data.path("seller").equals(owed.path("seller"))) {
+                        cameBack += data.path("amount").asLong();
+                    }
+                }
                 Violation.unless(
                         owed.at("/gateway/amount").asLong() <= cameBack,
                         "a reversal that failed in time wasn't made again: %s",
