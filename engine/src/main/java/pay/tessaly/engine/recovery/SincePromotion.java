@@ -8,8 +8,8 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
 
 /**
- * How long ago the lost cluster stopped, at least, by one leader's steady clock. The first leader to have outwaited its
- * last request says so in the settings, so that no later one waits again.
+ * How long ago the lost cluster stopped, at least, by one leader's steady clock. The first to have outwaited its
+ * last request says so in the settings, even if it no longer leads, so that no later one waits again.
  */
 final class SincePromotion {
     /** By when the lost cluster's last request has run, and shows even in a search that lags 30 s. */
@@ -21,7 +21,7 @@ final class SincePromotion {
     private final Reactor reactor;
     private final Gateway gateway;
     private long promotedMs = NEVER;
-    private long saveDueMs = Long.MIN_VALUE;
+    private boolean isTelling;
 
     SincePromotion(Reactor reactor, Gateway gateway) {
         this.reactor = reactor;
@@ -30,6 +30,14 @@ final class SincePromotion {
 
     /** A slower gateway's extra time doesn't count. */
     long ms() {
+        return hasSeenPromotion()
+                ? Math.max(
+                        0,
+                        reactor.loop().nowMs() - promotedMs - gateway.profile().extraWaitMs())
+                : 0;
+    }
+
+    private boolean hasSeenPromotion() {
         Placement placement = reactor.view().placement();
         RecoveryStage stage = RecoveryStage.of(placement);
         long nowMs = reactor.loop().nowMs();
@@ -39,7 +47,7 @@ final class SincePromotion {
         } else if (stage == RecoveryStage.REPLAYING && placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
             promotedMs = Math.min(promotedMs, nowMs);
         }
-        return promotedMs == NEVER ? 0 : Math.max(0, nowMs - promotedMs - extraMs);
+        return promotedMs != NEVER;
     }
 
     /** Whether a search that starts now shows all that the lost cluster asked for. */
@@ -48,13 +56,24 @@ final class SincePromotion {
     }
 
     void tick() {
+        if (!isTelling && hasSeenPromotion()) {
+            isTelling = true;
+            tellOnceOutwaited();
+        }
+    }
+
+    /** It outlasts the term as leader, since a successor counts from its own start. */
+    private void tellOnceOutwaited() {
         Placement placement = reactor.view().placement();
-        long nowMs = reactor.loop().nowMs();
-        if (isOutwaited() && nowMs >= saveDueMs && !RecoveryStage.isOutwaited(placement)) {
-            saveDueMs = nowMs + SAVE_EVERY_MS;
+        if (RecoveryStage.isOutwaited(placement)) {
+            return;
+        }
+        long leftMs = PROOF_AFTER_MS - ms();
+        if (leftMs <= 0) {
             var news = new DirectoryCommand.Configure(
                     reactor.loop().random().nextLong(), RecoveryStage.OUTWAITED, Long.toString(placement.clusterId()));
             reactor.router().write(Shard.DIRECTORY_ID, news, _ -> {});
         }
+        reactor.loop().schedule(leftMs <= 0 ? SAVE_EVERY_MS : Math.min(leftMs, SAVE_EVERY_MS), this::tellOnceOutwaited);
     }
 }
