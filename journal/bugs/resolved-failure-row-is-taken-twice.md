@@ -15,6 +15,6 @@ and otherwise its break closes as `matched`, which takes back its resolution (`U
 
 **Cost.** One request for each such row, whenever its page is read, and the page waits for them. A page's rows are all parsed before they are sorted.
 From the level of 0.4 each late failure costs a command and a record on a second shard, and its own shard commits its progress. After the upgrade the older failures are told once.
-A backup cuts the shards one by one. So if such a row's callback comes during the cut, a restore can have the notice without the failure, whose loss then shows in no break.
+A backup [could part the notice from its failure](backup-parts-failure-from-its-notice.md).
 
 **Test.** `BareFailureRowTest`.

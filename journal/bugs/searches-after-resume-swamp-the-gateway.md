@@ -10,6 +10,7 @@
 Asking twice was the first idea. But the many first askers would take each place as it frees, and the few writes would find none. With the same load, 50 a second were accepted, and the slowest took 9 s.
 
 Before the resume nothing is accepted that could be late. The recovery's own searches then have only their pauses and a cap on those in flight, and a small gateway refuses many of them.
+That is no fault: in the simulation, three leaders offered 100 to 450 searches a second to gateways that take 10 to 100, and ended about as soon as those limits allow (`SearchesBeforeResumeTest`).
 
 **Cost.** One more query between nodes, from the level of 0.4. After the resume, a request that is sent again can get 429 like a new one.
 

@@ -17,6 +17,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.metrics.Meters;
@@ -99,7 +100,7 @@ public final class EventsExtension implements StateMachineExtension {
     }
 
     @Override
-    public Duty lead(Leader leader) {
+    public Duty lead(Leader leader, BackupHold backup) {
         return new Dispatch(this, leader);
     }
 

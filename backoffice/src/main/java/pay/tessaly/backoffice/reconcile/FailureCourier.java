@@ -4,10 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Booked;
@@ -19,6 +21,9 @@ import pay.tessaly.money.saga.OperationRef;
 /**
  * Carries failures between the two shards that may hear of one: that of its checkout or seller, which books it, and that of its
  * id, which gets its row if that lacks the reference.
+ *
+ * <p>A backup takes their images at different moments. So while it holds this shard, nothing is saved here that rests on the other's
+ * state: no notice is taken, and nothing counts as delivered. A ledger shard needs no hold, as its image comes before any of theirs.
  */
 final class FailureCourier implements Matching.OtherShards {
     private static final int FACTS_PER_TURN = 200;
@@ -28,6 +33,7 @@ final class FailureCourier implements Matching.OtherShards {
     private final int shard;
     private final Reconciliation state;
     private final int gateways;
+    private final BackupHold backup;
     private final Consumer<ReconcileCommand> propose;
 
     /** The commands that are on their way, and whether each has been taken. */
@@ -37,11 +43,18 @@ final class FailureCourier implements Matching.OtherShards {
     private int factsRead = -1;
     private long dueMs = Long.MIN_VALUE;
 
-    FailureCourier(Reactor reactor, int shard, Reconciliation state, int gateways, Consumer<ReconcileCommand> propose) {
+    FailureCourier(
+            Reactor reactor,
+            int shard,
+            Reconciliation state,
+            int gateways,
+            BackupHold backup,
+            Consumer<ReconcileCommand> propose) {
         this.reactor = reactor;
         this.shard = shard;
         this.state = state;
         this.gateways = gateways;
+        this.backup = backup;
         this.propose = propose;
     }
 
@@ -69,6 +82,15 @@ final class FailureCourier implements Matching.OtherShards {
                 propose.accept(new ReconcileCommand.Told(factsRead));
             }
         }
+    }
+
+    /** The answer to another shard's notice that can't be taken now, or null. */
+    @Nullable
+    Answer refusalOfNotice() {
+        if (!state.books().level().atLeast(FeatureLevel.V0_4)) {
+            return Answer.unavailable("the shard has yet to be upgraded");
+        }
+        return backup.isHolding() ? Answer.unavailable("a backup is taking the shards' images") : null;
     }
 
     private ReconcileCommand.FailedElsewhere noticeOf(Booked failure) {
@@ -101,6 +123,6 @@ final class FailureCourier implements Matching.OtherShards {
                 }
             });
         }
-        return sent.remove(command, true);
+        return !backup.isHolding() && sent.remove(command, true);
     }
 }

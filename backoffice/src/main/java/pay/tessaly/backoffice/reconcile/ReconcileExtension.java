@@ -11,6 +11,7 @@ import pay.tessaly.base.HashSlice;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.Settlements;
@@ -80,7 +81,7 @@ public record ReconcileExtension(
     }
 
     @Override
-    public Duty lead(Leader leader) {
-        return new Reconciler(this, leader);
+    public Duty lead(Leader leader, BackupHold backup) {
+        return new Reconciler(this, leader, backup);
     }
 }

@@ -18,6 +18,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
@@ -74,7 +75,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     private boolean workDue;
     private boolean ended;
 
-    Reconciler(ReconcileExtension extension, Leader leader) {
+    Reconciler(ReconcileExtension extension, Leader leader, BackupHold backup) {
         this.extension = extension;
         this.leader = leader;
         pace = new BackgroundPace(extension.reactor().loop(), leader);
@@ -87,7 +88,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         failures = new FailureTotals(state, extension.feeds().size());
         resolvedRows = new ResolvedRows(state, extension.feeds().size());
         courier = new FailureCourier(
-                reactor, extension.shard().id(), state, extension.feeds().size(), this::propose);
+                reactor, extension.shard().id(), state, extension.feeds().size(), backup, this::propose);
         matching = new Matching(
                 extension.archive(), state, references, extension.feeds().size(), this::propose, courier, startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
@@ -274,10 +275,10 @@ final class Reconciler implements StateMachineExtension.Duty {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
-            case ReconcileCommand.FailedElsewhere told ->
-                state.books().level().atLeast(FeatureLevel.V0_4)
-                        ? redirect(told.failure().id())
-                        : Answer.unavailable("the shard has yet to be upgraded");
+            case ReconcileCommand.FailedElsewhere told -> {
+                Answer refusal = courier.refusalOfNotice();
+                yield refusal != null ? refusal : redirect(told.failure().id());
+            }
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
             case ReconcileCommand.Correct _,

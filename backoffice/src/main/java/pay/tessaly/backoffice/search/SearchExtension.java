@@ -10,6 +10,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.split.Redirect;
@@ -75,7 +76,7 @@ public final class SearchExtension implements StateMachineExtension {
     }
 
     @Override
-    public Duty lead(Leader leader) {
+    public Duty lead(Leader leader, BackupHold backup) {
         return new Indexing(leader);
     }
 

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -66,10 +67,14 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
 
     @Override
     public LeaderRole lead(Leader leader) {
+        LeaderRole role = main.lead(leader);
+        BackupHold backup = role instanceof BackupHold hold ? hold : () -> false;
         return new Duties(
-                main.lead(leader),
+                role,
                 extensions,
-                extensions.stream().map(extension -> extension.lead(leader)).toList());
+                extensions.stream()
+                        .map(extension -> extension.lead(leader, backup))
+                        .toList());
     }
 
     private record Duties(

@@ -10,6 +10,7 @@ import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.money.saga.Reply;
 
 /** A state machine that shares a shard's log, image and leader. Its commands and queries start with its own tag. */
@@ -59,7 +60,7 @@ public interface StateMachineExtension extends Encodable {
     /** In the child, which has copied its half of the history. */
     default void takeOver(Decoder in, CopiedPositions positions) {}
 
-    Duty lead(Leader leader);
+    Duty lead(Leader leader, BackupHold backup);
 
     /** A command or query for the extension with this tag. */
     static Encodable addressed(int tag, Encodable message) {

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.ShardAdmission;
 import pay.tessaly.engine.backup.BackupBarrier;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.ManualSettlement;
@@ -31,7 +32,7 @@ import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
-public abstract class SagaLeader implements LeaderRole {
+public abstract class SagaLeader implements LeaderRole, BackupHold {
     final ShardContext context;
     final Leader leader;
     final BackupBarrier barrier;
@@ -98,6 +99,11 @@ public abstract class SagaLeader implements LeaderRole {
     @Nullable
     Saga findEarly(String key) {
         return null;
+    }
+
+    @Override
+    public boolean isHolding() {
+        return barrier.isHolding();
     }
 
     /** A backup may have stopped holding this shard. */
