@@ -8,7 +8,7 @@
 
 **Fix.** They have the cause `restore`, and a refund or payout has its reference.
 
-From reading, and not mended: a shard with over 256 open checkouts leaves those that it holds back out of the list, since finding them means unpacking all. `tpay recover` counts those that it is looking up.
+Held checkouts of a busy shard [were missing](stuck-list-misses-held-checkouts.md), though.
 
 **Cost.** One more value of `waiting.cause`.
 

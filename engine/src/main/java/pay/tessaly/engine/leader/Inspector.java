@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.CallDispatcher;
@@ -17,6 +18,7 @@ import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.WaitRank;
+import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.reconcile.LateFact;
@@ -32,12 +34,14 @@ public final class Inspector {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
+    private final @Nullable Recovery recovery;
     private final Archive archive;
 
     /** Only their ids, since refunds and chargebacks go on changing them. */
     private final ArrayDeque<String> finished = new ArrayDeque<>();
 
-    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, Archive archive) {
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, @Nullable Recovery recovery, Archive archive) {
+        this.recovery = recovery;
         this.archive = archive;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
@@ -98,8 +102,7 @@ public final class Inspector {
                 }
             }
         });
-        orchestrator
-                .unpackedCheckouts()
+        Stream.concat(orchestrator.unpackedCheckouts(), heldByRestore())
                 .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
                 .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
         PriorityQueue<WaitRank> longest = sinceMs.entrySet().stream()
@@ -110,6 +113,15 @@ public final class Inspector {
                 sinceMs.size(),
                 Stream.generate(longest::remove).map(this::inspectStuck),
                 Math.min(limit, longest.size()));
+    }
+
+    private Stream<Checkout> heldByRestore() {
+        return recovery == null
+                ? Stream.empty()
+                : recovery.heldCheckouts()
+                        .filter(orchestrator.ownership()::owns)
+                        .map(this::current)
+                        .filter(each -> !each.isFinal());
     }
 
     private Checkout current(String id) {

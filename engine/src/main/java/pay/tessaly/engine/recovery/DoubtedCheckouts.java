@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -118,6 +119,10 @@ final class DoubtedCheckouts {
             unread.add(id);
         }
         return isDoubted;
+    }
+
+    Stream<String> ids() {
+        return reading.stream();
     }
 
     /** How many are waiting to be read. It is at least 1 while there may be more. */

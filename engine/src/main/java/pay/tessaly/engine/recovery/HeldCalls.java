@@ -151,6 +151,11 @@ final class HeldCalls {
                 .sorted(Comparator.comparing(call -> keyOf(call.ref())));
     }
 
+    /** The checkouts whose own steps are held. */
+    Stream<String> checkouts() {
+        return held.keySet().stream().filter(ref -> !isTransfer(ref)).map(OperationRef::owner);
+    }
+
     /** How many refunds and payouts the resume must still wait for. */
     int examiningCount() {
         return hasResumed() ? 0 : examining.size();

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -206,6 +207,11 @@ public final class Recovery {
     /** Whether payments that the gateway has shown get past the pause. None can be sent meanwhile. */
     public boolean isReplaying() {
         return stage() == RecoveryStage.REPLAYING;
+    }
+
+    /** The ids of the checkouts whose calls the dispatcher doesn't get yet. */
+    public Stream<String> heldCheckouts() {
+        return doubted == null ? Stream.empty() : Stream.concat(doubted.ids(), held.checkouts());
     }
 
     HeldCalls held() {
