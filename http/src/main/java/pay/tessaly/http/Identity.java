@@ -12,12 +12,22 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
-/** A folder with a certificate chain and its key, in PEM. Whatever is wrong with it throws {@link IllegalArgumentException}. */
-public record Identity(Path folder) {
+/**
+ * A folder with a certificate chain and its key, in PEM. Whatever is wrong with it throws {@link IllegalArgumentException}.
+ *
+ * @param peerHost where peers dial this node, if they are shown this certificate. It must then be from the folder's authority
+ */
+public record Identity(Path folder, @Nullable String peerHost) {
     public static final String CERTIFICATE = "tls.crt";
     public static final String KEY = "tls.key";
     public static final String AUTHORITY = "ca.crt";
+
+    /** One that only clients see. */
+    public Identity(Path folder) {
+        this(folder, null);
+    }
 
     /** For {@link HttpServer}. */
     public ReloadingSslContext forHttp() {
@@ -70,8 +80,11 @@ public record Identity(Path folder) {
             CertifiedKey keys = CertifiedKey.read(folder.resolve(CERTIFICATE), folder.resolve(KEY));
             X509Certificate certificate = keys.chain().getFirst();
             certificate.checkValidity();
+            if (peerHost != null) {
+                keys.requireAuthority(folder.resolve(AUTHORITY));
+            }
             return new ReloadingSslContext.Loaded(
-                    build.run(keys), certificate.getNotAfter().toInstant());
+                    build.run(keys), certificate.getNotAfter().toInstant(), peerHost != null && keys.names(peerHost));
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalArgumentException("the certificate in " + folder + " can't be used: " + e, e);
         }

@@ -27,7 +27,8 @@ public final class ReloadingSslContext extends SslContext {
     private static final ScheduledExecutorService WATCHER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("certificates").daemon().factory());
 
-    record Loaded(SslContext context, Instant expiry) {}
+    /** @param namesPeerHost a node without peers works either way, so only a renewal must keep this */
+    record Loaded(SslContext context, Instant expiry, boolean namesPeerHost) {}
 
     private final Identity identity;
     private final Supplier<Loaded> load;
@@ -44,11 +45,16 @@ public final class ReloadingSslContext extends SslContext {
     }
 
     /** Files that can't be used are tried again, since time or a change of their permissions may be all they lack. */
-    private void reloadIfChanged() {
+    synchronized void reloadIfChanged() {
         List<Long> now = identity.changedAt();
         if (!now.equals(loaded)) {
             try {
-                current = load.get();
+                Loaded next = load.get();
+                if (current.namesPeerHost && !next.namesPeerHost) {
+                    throw new IllegalArgumentException("the certificate in " + identity.folder() + " doesn't name "
+                            + identity.peerHost() + ", which other nodes dial");
+                }
+                current = next;
                 loaded = now;
                 LOG.info("the certificate in {} is reloaded, and expires at {}", identity.folder(), expiry());
             } catch (RuntimeException unusable) {

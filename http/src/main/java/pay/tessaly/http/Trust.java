@@ -61,16 +61,21 @@ public final class Trust {
             factory.init((KeyStore) null);
             List<X509Certificate> all = new ArrayList<>(ADDED);
             all.addAll(List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers()));
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (X509Certificate certificate : all) {
-                store.setCertificateEntry(Integer.toString(store.size()), certificate);
-            }
-            factory.init(store);
-            return factory;
+            return only(all);
         } catch (GeneralSecurityException | IOException impossible) {
             throw new IllegalStateException(impossible);
         }
+    }
+
+    static TrustManagerFactory only(List<X509Certificate> authorities) throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (X509Certificate certificate : authorities) {
+            store.setCertificateEntry(Integer.toString(store.size()), certificate);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        return factory;
     }
 
     /** @throws IllegalArgumentException unless the file has at least one */

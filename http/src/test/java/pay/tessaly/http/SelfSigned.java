@@ -12,11 +12,16 @@ final class SelfSigned {
 
     /** @param start when it becomes valid, as keytool's {@code -startdate} */
     static KeyStore make(Path file, String algorithm, String start) throws Exception {
+        return make(file, algorithm, start, "-dname CN=test -ext san=ip:127.0.0.1");
+    }
+
+    /** @param naming keytool's options for its names and uses */
+    static KeyStore make(Path file, String algorithm, String start, String naming) throws Exception {
         String keytool =
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
         var command =
                 new ProcessBuilder(keytool, "-keystore", file.toString(), "-keyalg", algorithm, "-startdate", start);
-        String options = "-genkeypair -storepass secret -dname CN=test -ext san=ip:127.0.0.1";
+        String options = "-genkeypair -storepass secret " + naming;
         command.command().addAll(List.of(options.split(" ")));
         assertThat(command.start().waitFor()).isZero();
         return KeyStore.getInstance(file.toFile(), "secret".toCharArray());

@@ -126,7 +126,7 @@ final class NodeOptions {
         gateways.forEach(url -> require(
                 insecure || "https".equals(url.getScheme()) || isLoopback(new InetSocketAddress(url.getHost(), 0)),
                 "--gateway " + url + " would carry plain text over the network; use https, or pass --insecure"));
-        String address = advertise == null ? listen : advertise;
+        String address = address();
         require(
                 !Set.of("0.0.0.0", "[::]").contains(PeerNetwork.parse(address).getHostString()),
                 "other nodes can't reach " + address + "; set --advertise");
@@ -150,6 +150,10 @@ final class NodeOptions {
                 accessLog);
     }
 
+    private String address() {
+        return advertise == null ? listen : advertise;
+    }
+
     /** An address to listen on. */
     InetSocketAddress local(String address, @Nullable Identity identity) {
         InetSocketAddress written = PeerNetwork.parse(address);
@@ -167,12 +171,14 @@ final class NodeOptions {
 
     @Nullable
     Identity towardsPeers() {
-        return tls == null ? null : new Identity(tls);
+        return tls == null
+                ? null
+                : new Identity(tls, PeerNetwork.parse(address()).getHostString());
     }
 
     @Nullable
     Identity towardsClients() {
-        return httpTls == null ? towardsPeers() : new Identity(httpTls);
+        return httpTls == null || httpTls.equals(tls) ? towardsPeers() : new Identity(httpTls);
     }
 
     private static String adminKey() {
