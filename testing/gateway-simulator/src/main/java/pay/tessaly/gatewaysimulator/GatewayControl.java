@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
@@ -27,6 +30,10 @@ import pay.tessaly.gatewaysimulator.model.Schedule;
 /** A blocking client of one simulated gateway's control API. Failures are {@link UncheckedIOException}s. */
 public final class GatewayControl implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** The JDK's timeout ends with an answer's headers. */
+    private static final Duration WHOLE_ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
     /** Each is a connection, so that all the gateway's threads write pages at once. */
     private static final int PAGES_AHEAD = 16;
 
@@ -34,8 +41,14 @@ public final class GatewayControl implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final String base;
     private final String key;
+    private final Duration wholeAnswerTimeout;
 
     public GatewayControl(URI base, String key) {
+        this(base, key, WHOLE_ANSWER_TIMEOUT);
+    }
+
+    GatewayControl(URI base, String key, Duration wholeAnswerTimeout) {
+        this.wholeAnswerTimeout = wholeAnswerTimeout;
         this.base = base.toString().replaceAll("/+$", "");
         this.key = key;
     }
@@ -130,7 +143,12 @@ public final class GatewayControl implements AutoCloseable {
                 .timeout(TIMEOUT)
                 .header("authorization", "Bearer " + key)
                 .method(method, body);
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .orTimeout(wholeAnswerTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(cause -> CompletableFuture.failedFuture(
+                        cause instanceof TimeoutException
+                                ? new HttpTimeoutException("the answer to " + target + " never ended")
+                                : cause));
     }
 
     private <T> T read(CompletableFuture<HttpResponse<byte[]>> call, Class<T> type) {

@@ -11,7 +11,7 @@ import pay.tessaly.gatewaysimulator.GatewayControl;
  * One run's mailboxes at the simulated gateways: one for each part and round. Nothing is ever sent twice, so bytes that
  * may have been lost fail the audit.
  */
-public record Mail(List<GatewayControl> gateways, long runMs) {
+public record Mail(List<GatewayControl> gateways, long runMs, Duration patience) {
     /** Long enough for the slowest part to wait out its overdue checkouts and read its ids again. */
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -19,6 +19,10 @@ public record Mail(List<GatewayControl> gateways, long runMs) {
 
     private interface Attempt {
         boolean succeeds();
+    }
+
+    public Mail(List<GatewayControl> gateways, long runMs) {
+        this(gateways, runMs, PATIENCE);
     }
 
     void send(int part, int round, byte[] bytes) throws IOException, InterruptedException {
@@ -30,21 +34,22 @@ public record Mail(List<GatewayControl> gateways, long runMs) {
         return gatewayOf(part).take(box(part, round));
     }
 
-    byte[] await(int part, int round) throws IOException, InterruptedException {
+    /** @param senders who is waited for, for the error */
+    byte[] await(int part, int round, String senders) throws IOException, InterruptedException {
         ByteArrayOutputStream taken = new ByteArrayOutputStream();
-        retry("some other part sent nothing", () -> {
+        retry(senders + " sent nothing", () -> {
             taken.writeBytes(poll(part, round));
             return taken.size() > 0;
         });
         return taken.toByteArray();
     }
 
-    private static void retry(String otherwise, Attempt attempt) throws IOException, InterruptedException {
-        long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+    private void retry(String otherwise, Attempt attempt) throws IOException, InterruptedException {
+        long giveUpNanos = System.nanoTime() + patience.toNanos();
         try {
             for (long pauseMs = 2; !attempt.succeeds(); pauseMs = Math.min(MAX_POLL_MS, 2 * pauseMs)) {
                 if (System.nanoTime() - giveUpNanos > 0) {
-                    throw new IOException(otherwise + " for " + PATIENCE.toMinutes() + " minutes");
+                    throw new IOException(otherwise + " for " + patience.toSeconds() + " s");
                 }
                 Thread.sleep(pauseMs);
             }

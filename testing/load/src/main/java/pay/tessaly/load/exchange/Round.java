@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.load.plan.Part;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -19,7 +23,7 @@ final class Round<T> {
     /** With one more record, it still fits in a request's body. */
     private static final int SEND_AT_BYTES = 40 << 10;
 
-    /** No JSON starts with it. The rest of its line is why the source failed, or empty. */
+    /** No JSON starts with it. The rest of its line is the part, a space, and why its source failed, if it did. */
     private static final char END = '.';
 
     private static final int MAX_FAILURE_CHARS = 1000;
@@ -31,6 +35,7 @@ final class Round<T> {
     private final ObjectReader reader;
     private final Consumer<T> sink;
     private final List<ByteArrayOutputStream> unsent;
+    private @Nullable RuntimeException ownBug;
 
     Round(Mail mail, Part self, int number, Class<T> type, Consumer<T> sink) {
         this.mail = mail;
@@ -50,10 +55,13 @@ final class Round<T> {
             String failure = emit(source);
             for (int part = 0; part < self.count(); part++) {
                 if (part != self.index()) {
-                    append(part, (END + failure).getBytes(UTF_8), 0);
+                    append(part, ("" + END + self.index() + ' ' + failure).getBytes(UTF_8), 0);
                 }
             }
             String ofOthers = receiving.get();
+            if (ownBug != null) {
+                throw ownBug;
+            }
             if (!(failure + ofOthers).isEmpty()) {
                 throw new IOException(failure.isEmpty() ? ofOthers : failure);
             }
@@ -68,7 +76,9 @@ final class Round<T> {
         try {
             source.emit(this::send);
             return "";
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
+            // The other parts are told of a bug too, or they would wait for this one's last line.
+            ownBug = e instanceof RuntimeException bug ? bug : null;
             String why = ("part " + self.index() + ": " + e.getMessage()).replace('\n', ' ');
             return why.substring(0, Math.min(why.length(), MAX_FAILURE_CHARS));
         }
@@ -99,16 +109,20 @@ final class Round<T> {
     /** Returns why another part's source failed, or nothing. */
     private String receive() throws IOException, InterruptedException {
         String failure = "";
-        for (int ended = 0; ended < self.count() - 1; ) {
-            byte[] lines = mail.await(self.index(), number);
+        Set<Integer> awaited =
+                new TreeSet<>(IntStream.range(0, self.count()).boxed().toList());
+        awaited.remove(self.index());
+        while (!awaited.isEmpty()) {
+            byte[] lines = mail.await(self.index(), number, "in exchange " + number + ", the parts " + awaited);
             int start = 0;
             for (int at = 0; at < lines.length; at++) {
                 if (lines[at] != '\n') {
                     continue;
                 }
                 if (lines[start] == END) {
-                    ended++;
-                    failure = failure.isEmpty() ? new String(lines, start + 1, at - start - 1, UTF_8) : failure;
+                    String[] last = new String(lines, start + 1, at - start - 1, UTF_8).split(" ", 2);
+                    awaited.remove(Integer.valueOf(last[0]));
+                    failure = failure.isEmpty() ? last[1] : failure;
                 } else {
                     sink.accept(reader.readValue(lines, start, at - start));
                 }

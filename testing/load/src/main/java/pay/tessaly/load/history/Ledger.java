@@ -10,7 +10,7 @@ public interface Ledger {
 
     /**
      * Reads one of {@code parts} shares of the journal from a cursor (empty for the start) to its end, and returns the
-     * cursor there. One seller's entries are all in one share, in the order posted.
+     * cursor there. If it grows faster than it is read, that end is some way past what it held at the call. One seller's entries are all in one share, in the order posted.
      */
     String readJournal(int part, int parts, String after, Sink<JournalEntry> reader)
             throws IOException, InterruptedException;

@@ -37,6 +37,7 @@ final class Client {
     private final SplittableRandom random;
     private final CompletableFuture<Void> failure;
     private int unfinished;
+    private int givenUp;
 
     /** {@code failure} is told of a bug in a callback, which an event loop would only log. */
     Client(
@@ -64,6 +65,15 @@ final class Client {
     /** How many requests are open, or waiting to be sent. */
     int unfinished() {
         return unfinished;
+    }
+
+    void countGivenUp() {
+        givenUp++;
+    }
+
+    /** How many calls about marketplace orders were repeated until they were overdue. */
+    int givenUp() {
+        return givenUp;
     }
 
     int anyNode() {

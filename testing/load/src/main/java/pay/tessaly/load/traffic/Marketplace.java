@@ -40,11 +40,19 @@ final class Marketplace {
     /** Reads every order again, while the worker does nothing else. */
     CompletableFuture<Void> sweep() {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        client.later(0, () -> readOn(done));
+        int givenUp = client.givenUp();
+        client.later(0, () -> readOn(givenUp, done));
         return done;
     }
 
-    private void readOn(CompletableFuture<Void> done) {
+    private void readOn(int givenUpBefore, CompletableFuture<Void> done) {
+        // The run has failed by then, and each further batch of reads would wait as long.
+        if (client.givenUp() > givenUpBefore && !orders.isEmpty()) {
+            stage.history()
+                    .findings()
+                    .gap("no node answered for some marketplace orders at the end, so the rest were not read again");
+            orders.clear();
+        }
         while (!orders.isEmpty() && client.unfinished() < MAX_OPEN_READS) {
             orders.remove().readAgain();
         }
@@ -52,7 +60,7 @@ final class Marketplace {
         if (orders.isEmpty() && client.unfinished() <= 1) {
             done.complete(null);
         } else {
-            client.later(SWEEP_PAUSE_MS, () -> readOn(done));
+            client.later(SWEEP_PAUSE_MS, () -> readOn(givenUpBefore, done));
         }
     }
 }

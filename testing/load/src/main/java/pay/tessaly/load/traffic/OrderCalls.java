@@ -113,6 +113,7 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
                 return;
             }
             if (sentUs > dueUs) {
+                client.countGivenUp();
                 fail(Promise.IN_TIME, response);
             } else {
                 client.later(Connections.isSaved(response) ? PAUSE_MS : 2 * PAUSE_MS, this::send);

@@ -3,12 +3,15 @@ package pay.tessaly.load.traffic;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +33,8 @@ public final class RemoteLedger implements Ledger {
 
     private record Line(EventLoop loop, Connections connections) {}
 
+    private record Answer(URI node, Response response) {}
+
     private final Nodes nodes;
     private final RunClock clock;
     private final Duration patience;
@@ -50,6 +55,10 @@ public final class RemoteLedger implements Ledger {
             throws IOException, InterruptedException {
         Timestamps timestamps = new Timestamps(clock);
         String cursor = after;
+        // A cursor also says whose turn it is, so it can change and get no further.
+        Set<String> used = new HashSet<>(List.of(after));
+        long startUs = clock.nowUs();
+        long lastOldEntryUs = startUs;
         while (true) {
             String target = "/v1/journal?part=" + part + "&parts=" + parts + "&limit=" + PAGE_ENTRIES
                     + (cursor.isEmpty() ? "" : "&after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
@@ -60,8 +69,17 @@ public final class RemoteLedger implements Ledger {
             if (!page.more()) {
                 return page.next();
             }
-            if (page.next().equals(cursor)) {
-                throw new IOException(target + " says there is more, but its cursor doesn't move");
+            if (!used.add(page.next())) {
+                throw new IOException(target + " says there is more, but its cursor gets no further");
+            }
+            if (page.entries().stream().anyMatch(entry -> entry.postedUs() <= startUs + clock.skewUs())) {
+                lastOldEntryUs = clock.nowUs();
+            } else if (clock.nowUs() - lastOldEntryUs > patience.toMillis() * 1000) {
+                if (page.entries().isEmpty()) {
+                    throw new IOException(target + " says there is more, but gives no entries");
+                }
+                // Someone writes faster than this reads. The audit says so if that goes on.
+                return page.next();
             }
             cursor = page.next();
         }
@@ -78,7 +96,7 @@ public final class RemoteLedger implements Ledger {
         List<String> targets = accounts.stream()
                 .map(account -> Accounts.path(account.name(), account.currency()))
                 .toList();
-        List<CompletableFuture<Response>> reads = new ArrayList<>();
+        List<CompletableFuture<Answer>> reads = new ArrayList<>();
         List<Totals> totals = new ArrayList<>();
         for (int index = 0; index < targets.size(); index++) {
             while (reads.size() < Math.min(targets.size(), index + MAX_OPEN_ACCOUNT_READS)) {
@@ -89,11 +107,13 @@ public final class RemoteLedger implements Ledger {
         return totals;
     }
 
-    private static <T> T await(String target, CompletableFuture<Response> read, Function<byte[], T> parser)
+    private static <T> T await(String target, CompletableFuture<Answer> read, Function<byte[], T> parser)
             throws IOException {
-        Response response = read.join();
+        Answer last = read.join();
+        Response response = last.response();
         if (response.status() != 200) {
-            throw new IOException(target + " got " + (response.status() == 0 ? "no answer" : Client.quote(response)));
+            throw new IOException(target + " got " + (response.status() == 0 ? "no answer" : Client.quote(response))
+                    + ", last at " + last.node());
         }
         try {
             return parser.apply(response.body());
@@ -102,21 +122,22 @@ public final class RemoteLedger implements Ledger {
         }
     }
 
-    private CompletableFuture<Response> get(String target) {
-        CompletableFuture<Response> result = new CompletableFuture<>();
+    private CompletableFuture<Answer> get(String target) {
+        CompletableFuture<Answer> result = new CompletableFuture<>();
         Line line = lines.get(ThreadLocalRandom.current().nextInt(lines.size()));
         long giveUpUs = clock.nowUs() + patience.toMillis() * 1000;
         line.loop().execute(() -> attempt(line, target, giveUpUs, result));
         return result;
     }
 
-    private void attempt(Line line, String target, long giveUpUs, CompletableFuture<Response> result) {
-        line.connections().get(nodes.pick(ThreadLocalRandom.current(), Nodes.NONE), target, TIMEOUT_MS, response -> {
+    private void attempt(Line line, String target, long giveUpUs, CompletableFuture<Answer> result) {
+        int node = nodes.pick(ThreadLocalRandom.current(), Nodes.NONE);
+        line.connections().get(node, target, TIMEOUT_MS, response -> {
             boolean mayHelp = Connections.isRefused(response) || !Connections.isDefinite(response);
             if (mayHelp && clock.nowUs() < giveUpUs) {
                 line.loop().schedule(() -> attempt(line, target, giveUpUs, result), RETRY_MS, TimeUnit.MILLISECONDS);
             } else {
-                result.complete(response);
+                result.complete(new Answer(nodes.url(node), response));
             }
         });
     }

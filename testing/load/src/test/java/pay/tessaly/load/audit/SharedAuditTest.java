@@ -1,11 +1,13 @@
 package pay.tessaly.load.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static pay.tessaly.load.audit.Sale.SECOND_US;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -187,6 +189,36 @@ class SharedAuditTest {
         Totals wrong = sumOverParts(Accounts.TAX).plus(new Totals(0, 1));
         parts.forEach(part -> part.misreadAccounts.put(Accounts.TAX, wrong));
         assertBroken(parts, Promise.TOTALS);
+    }
+
+    private List<Peers> enrolled(Mail mail) throws Exception {
+        for (Sale part : parts) {
+            Peers.enrol(part.plan.part(), mail);
+        }
+        return parts.stream()
+                .map(part -> Peers.enrolled(part.plan.part(), mail))
+                .toList();
+    }
+
+    @Test
+    void aPartThatFallsSilentIsNamed() throws Exception {
+        List<Peers> peers = enrolled(new Mail(List.of(control), 1, Duration.ofSeconds(3)));
+        assertThatThrownBy(peers.get(0)::awaitAll).hasMessageContaining("the parts [1, 2] sent nothing");
+        assertThatThrownBy(peers.get(2)::awaitAll).hasMessageContaining("the parts [1] sent nothing");
+    }
+
+    @Test
+    void aPartThatCrashesIsNotWaitedFor() throws Exception {
+        InParallel.run(enrolled(new Mail(List.of(control), 1)), peers -> {
+            boolean crashes = peers.self().index() == 1;
+            Peers.Source<Boolean> source = _ -> {
+                if (crashes) {
+                    throw new IllegalStateException("a bug");
+                }
+            };
+            assertThatThrownBy(() -> peers.shuffle(Boolean.class, source, _ -> {}))
+                    .hasMessage(crashes ? "a bug" : "part 1: a bug");
+        });
     }
 
     @Test

@@ -140,6 +140,21 @@ class TrafficTest {
     }
 
     @Test
+    void ordersThatNoNodeAnswersForAreNotAllWaitedFor() throws InterruptedException {
+        Played played = play("""
+                "duration_s": 1, "arrival": [{"at_s": 0, "rate": 10}], "pass": {"final_within_s": 1},
+                "client": {"marketplace": {"orders_per_checkout": 1}}""", request -> isOrder(request) ? empty(503) : lenient(request));
+        assertThat(played.history().findings().brokenPromises()).contains(Promise.IN_TIME);
+        assertThat(played.history().findings().gaps()).anyMatch(gap -> gap.contains("the rest were not read again"));
+    }
+
+    private boolean isOrder(Request request) {
+        return request.method().equals("PUT")
+                ? new String(request.body(), UTF_8).contains("metadata")
+                : !saved.containsKey(id(request));
+    }
+
+    @Test
     void anAcceptedReuseIsNoticed() throws InterruptedException {
         Played played = play("\"duration_s\": 3, \"client\": {\"conflicting_reuse\": 1}", this::lenient);
         assertThat(played.history().findings().brokenPromises()).containsExactly(Promise.ID_REUSE);
