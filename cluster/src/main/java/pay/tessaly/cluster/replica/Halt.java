@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,12 +18,15 @@ final class Halt {
     /** A move's new host says so too, until it has the old host's log. */
     private static final long HAND_OVER_MS = 10_000;
 
+    private static final List<String> NUMBERS = List.of("none", "one", "two", "three", "four", "five");
+
     private final Loop loop;
     private final LossConsent consent;
     private long reports;
     private long sinceMs;
     private boolean isTold;
     private LogPosition toldOf = LogPosition.EMPTY;
+    private List<Integer> toldDamaged = List.of();
 
     Halt(Loop loop, LossConsent consent) {
         this.loop = loop;
@@ -36,10 +40,14 @@ final class Halt {
             return;
         }
         sinceMs = reports++ == 0 ? loop.nowMs() : sinceMs;
-        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && !(isTold && toldOf.equals(rule.furthest()))) {
+        List<Integer> damaged = rule.damaged();
+        boolean isNews = !isTold || !toldOf.equals(rule.furthest()) || !toldDamaged.equals(damaged);
+        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && isNews) {
             isTold = true;
             toldOf = rule.furthest();
-            Consumer<String> tell = rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, name);
+            toldDamaged = damaged;
+            Consumer<String> tell =
+                    rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, damaged, name);
             consent.offer(shard.id(), toldOf, loop.nowMs(), tell);
         }
     }
@@ -54,16 +62,16 @@ final class Halt {
                 If this node is restarted before that, it needs --accept-data-loss={}""", shard.id(), name);
     }
 
-    private static void advise(Shard shard, String name) {
+    private static void advise(Shard shard, List<Integer> damaged, String name) {
         Shard.Move move = shard.switchedMove();
         LOG.error(
                 """
-                shard {} is halted: {} of its replicas ({}) have lost their data, so the rest may lack acknowledged writes. \
+                shard {} is halted: {} of its replicas, those on {}, have lost all or part of their data, so the rest may lack acknowledged writes. \
                 {}Put one of the lost data folders back. Failing that, restart this node with --accept-data-loss={} \
                 to go on from what is left with intake paused. Then reconcile, and resume""",
                 shard.id(),
-                shard.majority() == 2 ? "two" : "three",
-                shard.assignments(),
+                NUMBERS.get(damaged.size()),
+                String.join(" and ", damaged.stream().map(shard::node).toList()),
                 move == null ? "" : "If " + move.from() + " is down, start it first: a replica was moving from it. ",
                 name);
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,6 +55,7 @@ final class RestartRule {
     private final int replicas;
     private final Map<Integer, Report> reports = new TreeMap<>();
     private @Nullable LogPosition floor;
+    private List<Integer> damaged = List.of();
     private boolean reached;
     private boolean halted;
     private boolean movingIn;
@@ -164,10 +166,12 @@ final class RestartRule {
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
-        long damaged =
-                IntStream.range(0, replicas).filter(this::countsAsDamaged).count();
+        damaged = IntStream.range(0, replicas)
+                .filter(this::countsAsDamaged)
+                .boxed()
+                .toList();
         boolean isAccepted = acceptedBeyond != null && !furthest().isBefore(acceptedBeyond);
-        boolean isLost = mayHaveLostData && damaged > Shard.minorityOf(replicas);
+        boolean isLost = mayHaveLostData && damaged.size() > Shard.minorityOf(replicas);
         hasPaused = hasPaused || (isLost && isAccepted && pause.getAsBoolean());
         awaitsPause = isLost && isAccepted && !hasPaused;
         boolean unsure = isLost && (!isAccepted || awaitsPause);
@@ -296,6 +300,11 @@ final class RestartRule {
 
     boolean isHalted() {
         return halted;
+    }
+
+    /** The replicas whose loss of data a halt rests on. */
+    List<Integer> damaged() {
+        return damaged;
     }
 
     boolean hasReachedFloor() {
