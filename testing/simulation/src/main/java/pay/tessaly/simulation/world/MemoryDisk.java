@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Disk;
@@ -30,6 +31,7 @@ public final class MemoryDisk implements Disk {
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
     private final NavigableMap<String, MemoryIndex> indexes = new TreeMap<>();
     private @Nullable NodeProcess user;
+    private @Nullable LongUnaryOperator syncCostUs;
     private int stepsToPowerCut;
     private boolean failsNextSync;
     private boolean nearlyFull;
@@ -117,6 +119,11 @@ public final class MemoryDisk implements Disk {
     /** From now on, a sync takes from half to twice this. */
     public void setSyncUs(long typicalUs) {
         syncUs = typicalUs;
+    }
+
+    /** From now on, a thread that syncs so many bytes of a file starts no other task for so many microseconds. */
+    public void chargeForSyncs(LongUnaryOperator costUs) {
+        syncCostUs = costUs;
     }
 
     private void waitForDevice() {
@@ -226,6 +233,9 @@ public final class MemoryDisk implements Disk {
                 time.count("failed syncs", 1);
                 file.losePower(time);
                 throw new FailedSync();
+            }
+            if (syncCostUs != null) {
+                requireNonNull(user).spend(syncCostUs.applyAsLong(file.unsyncedBytes()));
             }
             file.sync();
         }

@@ -67,6 +67,12 @@ final class MemoryFile {
         unsynced.add(change);
     }
 
+    long unsyncedBytes() {
+        return unsynced.stream()
+                .mapToLong(change -> change.bytes == null ? 0 : change.bytes.length)
+                .sum();
+    }
+
     void sync() {
         for (Change change : unsynced) {
             durable.apply(change);
