@@ -11,7 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -255,9 +255,11 @@ class OperationsIT {
     @Test
     void aNodeWithTheSecretButAnotherAuthoritysCertificateIsTurnedAway() throws Exception {
         Tpay.start(folder, "certs", "--dir=other", "n9=127.0.0.1").expectExit(0);
-        // It trusts the cluster, so only the cluster's check of its certificate can keep it out.
-        Files.copy(
-                folder.resolve("certs/ca.crt"), folder.resolve("other/n9/ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+        // It trusts the cluster too, so only the cluster's check of its certificate can keep it out.
+        Files.write(
+                folder.resolve("other/n9/ca.crt"),
+                Files.readAllBytes(folder.resolve("certs/ca.crt")),
+                StandardOpenOption.APPEND);
         String seed =
                 admin.require("GET", "/v1/cluster", "").at("/nodes/0/address").asString();
         int port = Ports.random(3).first();
