@@ -121,7 +121,7 @@ public final class MemoryDisk implements Disk {
         syncUs = typicalUs;
     }
 
-    /** From now on, a thread that syncs so many bytes of a file starts no other task for so many microseconds. */
+    /** From now on, a sync of so many bytes of a file takes so many microseconds longer. */
     public void chargeForSyncs(LongUnaryOperator costUs) {
         syncCostUs = costUs;
     }
@@ -235,7 +235,7 @@ public final class MemoryDisk implements Disk {
                 throw new FailedSync();
             }
             if (syncCostUs != null) {
-                requireNonNull(user).spend(syncCostUs.applyAsLong(file.unsyncedBytes()));
+                requireNonNull(user).block(syncCostUs.applyAsLong(file.unsyncedBytes()));
             }
             file.sync();
         }
