@@ -1,6 +1,6 @@
 # audit-stalls-after-shrink
 
-**Found by** a model's reading of this project's manual and journal. One cause of delay is fixed. The size of those runs can explain the rest, by the measurements below. The runs weren't repeated, so it stays **open**, and **no test shows it**.
+**Found by** a model's reading of this project's manual and journal. One cause of delay is fixed, and so is each wait without an end that a reading of the load tool found. The size of those runs is enough to explain them, by the measurements below. They weren't repeated, so their cause is unproved and it stays **open**.
 
 **How it showed.** Twice, on separate machines, a cluster grew from 3 nodes to 24, took 80,000 checkouts a second for 40 s, and shrank to 3. Neither audit had finished four minutes after the load, so neither run's answers were checked.
 
@@ -11,7 +11,7 @@
 | 3, 9, 3 | 24 | 100 | Clean, 10 s after the load |
 | 3, 24, 3 | 48 | 30 | Clean, 19 s after the load, which is slow for 10,000 ids |
 
-So we saw no wrong answer and no hang. The audit pages only through the journal, whose shards don't split, and it fails if a cursor doesn't move.
+So we saw no wrong answer and no hang. The audit pages only through the journal, whose shards don't split.
 
 **One cause of delay.** The load's balancer drew 32 times for a node that isn't known to be down, and then took a dead one. With 21 of 24 gone that was 1.35% of its calls, and each then waited 0.4 s or more.
 The audit reads up to 20,000 accounts in order, 500 at a time, so nearly every 500 waited for one: 16 s or more, by arithmetic. Pages of the journal and the last read of each id waited too.
@@ -34,7 +34,17 @@ all under the load, which had 24 URLs. Each row is one run, and every audit was 
 So the time is about in proportion to the checkouts. After a shrink the nodes use two or three times the CPU, probably since they keep eight times the shards. The two runs had over 5 million checkouts each: 80,000 a second for 40 s, and 10,000 while they grew and shrank.
 At 97 µs that is eight minutes, and they were given four. They had three times the cores for their nodes, but [audits at such rates](../../docs/scaling.md#more-machines) were cut off without a shrink too.
 
-**No wait is endless.** The last reading of ids has 2,048 reads open, and gives up 20 s after its last answer once every checkout is overdue. A read of the books is retried for 30 s. Totals are compared again for 120 s at most, and only while the journal grows.
+**Waits without an end.** We had thought that there were none. A second reading found these, and each test failed before its fix. Nothing shows that the two runs met any of them, and a shrink causes none.
+
+| The audit waited | Because | Now | Test |
+| --- | --- | --- | --- |
+| For ever, on a journal that said `more` and got no further | It compared a cursor only with the last, but a cursor also says which shard's turn it is | It fails at a cursor that it has used before, or after 30 s of empty pages. No node is known to answer so | `RemoteLedgerTest` |
+| For ever, on a journal that another client filled faster than it was read | Its limit of 120 s counted only between reads | A read ends after 30 s of entries that are all newer than itself | `RemoteLedgerTest` |
+| For ever, on a gateway that fell silent within an answer | The JDK's timeout ends with the headers | It fails after two minutes, and names the call | `GatewayControlTest` |
+| A minute for each 256 marketplace orders on a dead shard | Each read had its own limit | The first that is overdue ends that reading, and the report says so | `TrafficTest` |
+| Ten minutes, for a part whose audit had crashed | That part sent no last line | The others fail with its error. A part that is silent is named | `SharedAuditTest` |
+
+**The other waits end.** The last reading of ids has 2,048 reads open, and gives up 20 s after its last answer once every checkout is overdue. A read of the books is retried for 30 s, at any node that isn't known to be down, and its error names the last. The tool keeps no list of shards. Totals are compared again for 120 s at most, and only while the journal grows.
 Each reader of the journal has ledger shards of its own, so nothing is read twice. It asks for one page at a time, so that part has as many reads open as there are ledger shards, at most, whatever the size of the run. A shrink changes none of these.
 
 **What to do.** Run `tpay verify` and `tpay reconcile` after a shrink, and allow the audit about two minutes for each million checkouts.

@@ -1,13 +1,13 @@
 # rebuild-stalls-payments
 
-**Found by** a model's reading of this project's manual and journal. It is **open**, and **no test shows it**.
+**Found by** a model's reading of this project's manual and journal. It is **open**. A test shows one way to it, which may not be the one that was seen.
 
 **How it showed.** [Once](../moves.md), while a wiped node copied 21 GB under a sale of 2,000 a second, all payments stood for 2 s and 1,847 submits were refused. The audit was clean. It didn't recur with a probe on the disk.
 
 **Cause.** Unknown. All the nodes shared one machine and one disk, and a wiped node's copy isn't paced. With one replica of three rebuilding, every commit needs both of the others, so a pause of either, or of that disk, stops every shard. That is a guess.
 
 **What we tried.** Three simulated nodes sold 100 a second, and one was wiped after 25 s. In three seeds nothing was refused, and the longest time without an accepted checkout was 90 ms.
-Its history was tiny, and simulated nodes share no disk, so this shows only that the protocol has no such pause of its own. A test that stalled the disks itself would show nothing about this bug, so there is none.
+Its history was tiny, and simulated nodes share no disk, so this shows only that the protocol has no such pause of its own.
 
 **Measured again,** with 0.4 and a tenth of the history: `LARGE_ORDERS=1 HISTORY_MB=2000 scripts/drill.sh rebuild 300` on four cores, beside a probe that synced a file on the same disk up to 50 times a second.
 The drill kills the node, deletes its folder and starts it at one moment, so for this run they were 10 and 8 s apart. Nothing was refused, and the audit was clean.
@@ -22,5 +22,19 @@ The drill kills the node, deletes its folder and starts it at one moment, so for
 The longest pause is the kill's, which in the first run fell together with the start of the copy. That may be what was seen, on a machine with a load average near 40, but we can't tell.
 
 **A wrong guess, on this disk.** Three writers that synced 4 MiB at a time, as a copy does, wrote 5 GB in 9 s, and the probe's slowest sync was 19 ms. Deleting those files made it 49 ms at most. The run of 21 GB wasn't repeated.
+
+**A model of a shared disk.** `SharedDiskTest` has three simulated nodes sync to one device, which takes them in turn at 1 MB a second. A node with about 6 MB of history starts again under a sale of 20 a second.
+
+| The node | The longest time without an accepted checkout |
+| --- | --- |
+| Has its folder | 0.3 s |
+| Was wiped | 2.9 s |
+| Was wiped, and copies one shard at a time, not three | 2.7 s |
+
+So an unpaced copy can stop all payments, but only on a device that takes about half a second for one of its writes, and those are 4 MiB at most. The disk that we measured is far faster.
+Fewer copies at once don't help, so that change was dropped. What is left is to pace a wiped node's copy by its peers' disks, which leaves shards a replica short for longer. It wasn't built.
+A first model let a copy end while its last write was still in the queue, and overstated the stall as 5.4 s.
+
+**Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` is expected to fail.
 
 **What to do.** Give each node a disk of its own, and repeat refused requests, as the clients do.
