@@ -1,6 +1,6 @@
 # halt-names-every-replica
 
-**Found by** a model-run test of the operator's tools.
+**Found by** a model that worked on this project, as a lead. The test below confirmed it.
 
 **How it showed.** The log of a halted shard said that two of its replicas had lost their data, and listed all three. The runbook then asks for one of the lost folders, so the operator had to guess whose.
 
