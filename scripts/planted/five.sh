@@ -8,7 +8,7 @@ plant offer-without-commit five-close-calls replica/FloorOffers 'first.last.isBe
 plant offer-without-nonce five-close-calls replica/RestartRule 'offer.nonce() == nonce && ' ''
 plant nearest-log-excuses five-close-calls replica/RestartRule '? other : one' '? one : other'
 plant no-offers five-two-lost replica/Voter 'shard().replicas() == Shard.MIN_REPLICAS' true
-plant two-lost-disks-halt five-two-lost replica/RestartRule 'damaged.size() > Shard.minorityOf(replicas)' 'damaged > 1'
+plant two-lost-disks-halt five-two-lost replica/RestartRule 'damaged.size() > Shard.minorityOf(replicas)' 'damaged.size() > 1'
 plant one-absence five-two-lost replica/QuorumKeeper '!mark.excludes(silent) &&' 'mark.isAllIn() &&'
 
 # Majorities that were two of three.
