@@ -83,6 +83,30 @@ export function exactlyOnceTests() {
       assert.equal(await payable(id), 400);
     });
 
+    for (const [history, others, amount] of /** @type {const} */ ([
+      ["same", "fail", 9000],
+      ["0a1b2c3d", "fail", 9000],
+      ["same", "are-made", 1],
+    ])) {
+      test(`a lost ${noun} of the ${history} history isn't hidden by later ones that ${others}`, async () => {
+        const id = `${noun}-${history}-${others}`;
+        await sell(id);
+        const own = history === "same" ? (await api("GET", "/v1/session")).history : history;
+        const terms = noun === "refund" ? { seller: id } : { currency: "USD" };
+        for (let number = 1; number <= 6; number++) {
+          const path = `/v1/${place}/${id}/${noun}s/console-${own}-${number}?wait=60`;
+          await api("PUT", path, { ...terms, amount: number === 1 ? 300 : amount });
+        }
+        const left = await payable(id);
+        await visit(`${place}/${id}`);
+        await send(opener, verb, "3");
+        await see(others === "fail" ? `An earlier ${noun} of $3.00 was made` : `There are more earlier ${noun}s`);
+        await see("Nothing was sent");
+        assert.equal(await payable(id), left);
+        await press("Close");
+      });
+    }
+
     test(`a ${noun} that is held up at one node and sent again at another is made once`, async () => {
       const id = `${noun}-elsewhere`;
       await sell(id);

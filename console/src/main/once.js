@@ -9,8 +9,12 @@ import { h } from "./dom.js";
 import { time } from "./format.js";
 import { notice } from "./parts.js";
 
+/** Of the earlier requests that failed, and again of the others. */
 const MAX_SHOWN = 3;
 const NUMBERED = /^console-([0-9a-f]{8})-([0-9]+)$/;
+
+/** @param {{status: string}} saved */
+const mayHavePaid = ({ status }) => status !== "failed";
 
 /** @param {string} prefix */
 export function newId(prefix) {
@@ -106,7 +110,7 @@ export class Once {
     for (const { history, number } of unanswered) {
       this.#restored.set(history, Math.max(number, this.#restored.get(history) ?? this.#answeredIn(history)));
     }
-    return unanswered.slice(0, MAX_SHOWN).map(({ saved }) => saved);
+    return unanswered.map(({ saved }) => saved);
   }
 
   async #lastUsed() {
@@ -121,25 +125,36 @@ export class Once {
     return used;
   }
 
+  /** The newest first, and one more that may have paid than can be shown. @param {number} last */
+  async #unansweredUpTo(last) {
+    /** @type {T[]} */
+    const found = [];
+    const oldest = Math.max(0, Math.min(this.#answered, last - MAX_SHOWN)) + 1;
+    for (let number = last; number >= oldest && found.filter(mayHavePaid).length <= MAX_SHOWN; number--) {
+      const saved = await this.#find(number);
+      if (saved && (number > this.#answered || saved.status === "pending")) {
+        found.push(saved);
+      }
+    }
+    return found;
+  }
+
   /** Takes the next free number, and shows the requests that are pending or whose answers this browser hasn't shown. */
   async #catchUp() {
     if (await this.#isOfLostHistory()) {
       this.#follow();
     }
     const last = await this.#lastUsed();
-    /** @type {T[]} */
-    const shown = [...(await this.#leftInDoubtByRelease03()), ...(await this.#unansweredBeforeRestore())];
-    for (let number = last; number > Math.max(0, last - MAX_SHOWN); number--) {
-      const saved = await this.#find(number);
-      if (saved && (number > this.#answered || saved.status === "pending")) {
-        shown.push(saved);
-      }
-    }
-    this.#another = shown.some(({ status }) => status !== "failed")
-      ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" }))
-      : undefined;
+    const inDoubt = await this.#leftInDoubtByRelease03();
+    const earlier = [...inDoubt, ...(await this.#unansweredUpTo(last)), ...(await this.#unansweredBeforeRestore())];
+    const made = earlier.filter(mayHavePaid);
+    const failed = earlier.filter((saved) => !mayHavePaid(saved));
+    this.#another = made.length > 0 ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" })) : undefined;
     this.element.replaceChildren(
-      ...shown.map((saved) => this.#noticeOf(saved)),
+      ...[...made.slice(0, MAX_SHOWN), ...failed.slice(0, MAX_SHOWN)].map((saved) => this.#noticeOf(saved)),
+      ...(made.length > MAX_SHOWN
+        ? [notice("warn", `There are more earlier ${this.noun}s`, "Look at their list before you make another.")]
+        : []),
       ...(this.#another ? [h("label.tick", {}, this.#another, `This is another ${this.noun}, on top of that`)] : []),
     );
     [this.#number, this.#wasSent] = [last + 1, false];
