@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one call at a time over an HTTP/1.1 connection. */
@@ -25,11 +26,15 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     /** The decoder's status for what is no status line. */
     private static final int UNREADABLE = 999;
 
+    /** A server that gives no length and doesn't say that it will close most likely never does. */
+    private static final long ENDLESS_BODY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Channel channel;
     private final Origin origin;
     private final Runnable onRoom;
     private final Purpose purpose;
     private @Nullable Call current;
+    private long deadlineNs;
     private long bodyBytes;
     private boolean keepAlive;
     /** The decoder takes any close for the end of a body that has no length, but only the server's orderly one is. */
@@ -74,6 +79,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void begin(Request request, Call call) {
         current = call;
+        deadlineNs = call.deadlineNs;
         try {
             channel.writeAndFlush(encode(request), channel.voidPromise());
         } catch (IllegalArgumentException invalid) {
@@ -111,6 +117,12 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
             keepAlive = HttpUtil.isKeepAlive(head);
             call.status = head.status().code();
             call.headers = new Http1HeadersView(head.headers());
+            if (purpose == Purpose.NOTICES
+                    && keepAlive
+                    && !HttpUtil.isContentLengthSet(head)
+                    && !HttpUtil.isTransferEncodingChunked(head)) {
+                deadlineNs = Math.min(deadlineNs, System.nanoTime() + ENDLESS_BODY_NS);
+            }
         }
         if (part.decoderResult().isFailure()) {
             abort();
@@ -147,7 +159,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     public void sweep(long nowNs) {
-        if (nowNs >= (current == null ? usedAtNs + IDLE_NS : current.deadlineNs)) {
+        if (nowNs >= (current == null ? usedAtNs + IDLE_NS : deadlineNs)) {
             abort();
         }
     }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -108,6 +109,17 @@ class Http1AnswersTest {
         var call = send(calls, 20_000);
         answerWith(answer).close();
         assertThat(call.join()).isEqualTo(Response.NO_ANSWER);
+    }
+
+    @Test
+    void aNoticeDoesNotWaitForABodyThatHasNoEnd() throws IOException {
+        var notice = send(notices, 60_000);
+        try (Socket _ = answerWith(OK + "\r\n")) {
+            assertThat(notice)
+                    .succeedsWithin(Duration.ofSeconds(20))
+                    .extracting(Response::status)
+                    .isEqualTo(200);
+        }
     }
 
     @Test
