@@ -296,7 +296,7 @@ final class Matching {
         if (ref != null
                 && movement.type().isFailure()
                 && !(others.isInRange(ref) && books.ownership().owns(ref.owner()))) {
-            return forward(new ReconcileCommand.TakeBack(movement, ref));
+            return forward(straggler, new ReconcileCommand.TakeBack(movement, ref));
         }
         if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
             // Around a split both shards are sent the row, and the other one judges it.
@@ -332,11 +332,11 @@ final class Matching {
     }
 
     /** The row may have got its reference in this reading of the feed, and not in the one that its owner had. */
-    private boolean forward(ReconcileCommand.TakeBack failure) {
+    private boolean forward(WaitingRows.Straggler straggler, ReconcileCommand.TakeBack failure) {
         boolean isTaken = others.forward(failure);
         changed |= isTaken;
         if (!isTaken) {
-            leaveRoundOpen();
+            leaveOpen(straggler);
         }
         return isTaken;
     }
@@ -354,7 +354,11 @@ final class Matching {
         Books.Fit fit =
                 fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
-            book(ref == null ? new ReconcileCommand.BookRow(fact, gateway) : new ReconcileCommand.TakeBack(fact, ref));
+            book(
+                    straggler,
+                    ref == null
+                            ? new ReconcileCommand.BookRow(fact, gateway)
+                            : new ReconcileCommand.TakeBack(fact, ref));
         }
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
     }
@@ -369,7 +373,7 @@ final class Matching {
                 ? FailureRow.withoutStep(row, rows)
                 : FailureRow.judge(row, ref, books, archive, rows)) {
             case NEWS -> {
-                book(new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));
+                book(straggler, new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));
                 yield false;
             }
             case WAITING -> false;
@@ -383,7 +387,7 @@ final class Matching {
                         ? completeMs() >= straggler.sinceMs + FEED_GRACE_MS
                         : nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
                 if (!isDue) {
-                    leaveRoundOpen();
+                    leaveOpen(straggler);
                 }
                 yield isDue && report(row, ref, List.of());
             }
@@ -391,14 +395,14 @@ final class Matching {
         };
     }
 
-    private void book(ReconcileCommand fact) {
+    private void book(WaitingRows.Straggler straggler, ReconcileCommand fact) {
         lateFacts.accept(fact);
-        leaveRoundOpen();
+        leaveOpen(straggler);
     }
 
-    /** A row has no verdict yet, so this round can't say that all is done. */
-    private void leaveRoundOpen() {
-        roundCoversMs = rowsJudgedMs;
+    /** A row has no verdict yet, so this round speaks only for the time before it was in the feed. */
+    private void leaveOpen(WaitingRows.Straggler straggler) {
+        roundCoversMs = Math.min(roundCoversMs, Math.max(rowsJudgedMs, straggler.afterMs));
     }
 
     /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */

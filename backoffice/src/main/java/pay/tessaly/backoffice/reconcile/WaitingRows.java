@@ -31,13 +31,18 @@ final class WaitingRows {
         final Settlements.Row row;
         final long key;
         final long sinceMs;
+
+        /** The feed didn't have it then. */
+        final long afterMs;
+
         long place;
         boolean gone;
 
         /** Its saga's record is at this position, so there is nothing to learn until the scan has passed it. */
         long recordAt = -1;
 
-        Straggler(Settlements.Row row, long key, long place, long sinceMs) {
+        Straggler(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
+            this.afterMs = afterMs;
             this.row = row;
             this.key = key;
             this.place = place;
@@ -133,7 +138,7 @@ final class WaitingRows {
             if (matches.test(key)) {
                 matched.accept(row);
             } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || lateFact) {
-                straggle(keys.placed(Settlements.Row.read(row), cursor.gateway), key, place, nowMs);
+                straggle(keys.placed(Settlements.Row.read(row), cursor.gateway), key, place, cursor.completeMs, nowMs);
             }
         }
         if (rows.length > 0) {
@@ -178,14 +183,14 @@ final class WaitingRows {
                 Decoder row = in.nested();
                 long key = keyOf(fingerprint, row, batch.gateway, batch.isApart);
                 if (placeByFingerprint.get(key) == place && !stragglers.containsKey(place)) {
-                    straggle(Settlements.Row.read(row), key, place, batch.arrivedMs);
+                    straggle(Settlements.Row.read(row), key, place, batch.afterMs, batch.arrivedMs);
                 }
             }
         }
     }
 
-    private void straggle(Settlements.Row row, long key, long place, long sinceMs) {
-        Straggler straggler = new Straggler(row, key, place, sinceMs);
+    private void straggle(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
+        Straggler straggler = new Straggler(row, key, place, afterMs, sinceMs);
         stragglers.put(place, straggler);
         toJudge.add(straggler);
     }
@@ -276,7 +281,7 @@ final class WaitingRows {
         }
         for (Settlements.Row row : in.list(Settlements.Row::read)) {
             placeByFingerprint.putIfAbsent(keys.of(row), --lastParked);
-            straggle(row, keys.of(row), lastParked, nowMs);
+            straggle(row, keys.of(row), lastParked, Matching.NEVER, nowMs);
         }
     }
 }
