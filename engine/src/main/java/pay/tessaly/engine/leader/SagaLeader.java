@@ -85,10 +85,7 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
     /** A callback's outcome is followed by its operation's fingerprint. Only what the dispatcher makes of it is logged. */
     Answer calledBack(Outcome outcome, Decoder fingerprint) {
         dispatcher.calledBack(outcome, fingerprint.number());
-        // A restored shard has yet to find out which hold each checkout had.
-        if (recovery == null) {
-            dispatcher.noticeHold(outcome);
-        }
+        dispatcher.noticeHold(outcome);
         return Answer.ok(Verdict.OK::writeReply);
     }
 

@@ -1,0 +1,56 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+
+/** A restored cluster voids a checkout's second hold as any other does, once it may call the gateway. */
+class RestoredHoldsTest {
+    private final Shop shop = new Shop();
+
+    @Test
+    void oneThatCallsBackLongAfterTheRestoreIsVoided() {
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+        orderWithAHoldThatComesAfterMs(1_000_000);
+        shop.world.time().passMs(1_010_000);
+        assertThat(shop.made(OperationType.VOID)).isEmpty();
+
+        String late = shop.made(OperationType.AUTHORIZATION).getLast().id();
+        shop.world.gateway().callBack("""
+                {"operation": {"id": "%s", "type": "authorization", "status": "succeeded", "reference": "%s:a:c::1",
+                 "amount": 1000, "currency": "USD"}}""".formatted(
+                        late, shop.world.placement().orElseThrow().clusterName()));
+        shop.world.time().passMs(30_000);
+
+        assertThat(shop.made(OperationType.VOID)).map(OperationRecord::parent).containsExactly(late);
+    }
+
+    @Test
+    void oneThatTheBackupWatchesForWaitsForTheResume() {
+        orderWithAHoldThatComesAfterMs(400_000);
+        shop.world.time().passMs(100_000);
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.world.time().passMs(1_000_000);
+        assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(2);
+        assertThat(shop.made(OperationType.VOID)).isEmpty();
+
+        shop.steps.resume("{}");
+        shop.world.time().passMs(30_000);
+
+        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+    }
+
+    private void orderWithAHoldThatComesAfterMs(long delayMs) {
+        shop.world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": " + delayMs + "}");
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.order("c", "", "a");
+        shop.world.gateway().setWeather(Weather.INSTANT);
+    }
+}
