@@ -115,7 +115,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
             orders.add(sandbox.order(call, adapter).named(stem, '1'));
             orders.add(sandbox.order(call, adapter).named(stem, '2'));
         }
-        orders.forEach(adapter::make);
+        orders.forEach(order -> adapter.read(order, adapter.make(order)));
         if (adapter.profile().promisesBounds()) {
             Adapter.sleepUntil(Adapter.nowMs() + adapter.profile().searchLagMs());
             Breach.unless(
@@ -164,6 +164,10 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
             });
             return Optional.of(found).filter(rows -> rows.size() >= due.size());
         });
+        long wholeFrom = Math.max(0, seq[0] - FEED_PAGE);
+        Breach.unless(
+                wholeFrom + page(wholeFrom, FEED_PAGE).size() >= seq[0],
+                () -> "the feed gave less than a full page before its end; nodes ask for " + FEED_PAGE + " rows");
         found.forEach(row ->
                 checkRow(row, Optional.ofNullable(due.remove(row.movement().id()))));
         return Finding.passed("%d rows count from 1, and show what was just moved".formatted(seq[0]));

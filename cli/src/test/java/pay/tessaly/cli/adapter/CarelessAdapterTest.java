@@ -11,6 +11,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,31 @@ class CarelessAdapterTest {
                 .hasMessageContaining("8 operations");
         assertThatThrownBy(new ProtocolChecks(cutsItsFeed, sandbox)::settlements)
                 .hasMessageContaining("differs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"authorization", "capture", "void", "refund", "payout"})
+    void everyTypeIsReadByItsId(String type) {
+        AtomicBoolean isRead = new AtomicBoolean();
+        Adapter adapter = adapter(
+                request -> {
+                    isRead.set(request.target().startsWith("/v1/operations/"));
+                    return request;
+                },
+                answer -> isRead.get() && answer.contains("\"type\":\"" + type + '"') ? "{}" : answer);
+
+        assertThatThrownBy(new ProtocolChecks(adapter, sandbox)::lengths).isInstanceOf(Breach.class);
+    }
+
+    @Test
+    void aPageMustBeFullUnlessItEndsTheFeed() {
+        Adapter capped = adapter(
+                request -> request.method().equals("GET")
+                        ? Request.get(request.target().replace("limit=10000", "limit=2"), request.headers())
+                        : request,
+                answer -> answer);
+
+        assertThatThrownBy(new ProtocolChecks(capped, sandbox)::settlements).hasMessageContaining("full page");
     }
 
     private static Request withKey(Request request, String key) {
