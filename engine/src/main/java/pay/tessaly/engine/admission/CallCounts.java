@@ -36,8 +36,8 @@ public final class CallCounts {
     /** The services that refuse many calls and have taken one, and whether they had refused that too. */
     final Map<Service, Boolean> taking = new HashMap<>();
 
-    /** By priority, the refusals of first requests, and a call's later ones once it is taken. So one that is always refused counts once. */
-    final int[] telling = new int[Priority.OPERATIONS.size()];
+    /** For the services of voids, refunds and payouts. */
+    final Map<Service, ServicePace.Change> transfers = new HashMap<>();
 
     int checkoutsTaken;
     int checkoutsRefused;
@@ -48,9 +48,9 @@ public final class CallCounts {
     long answerMs;
     int settled;
 
-    public void opened(Priority priority) {
-        opened[priority.ordinal()]++;
-        open[cell(priority, State.ACTIVE)]++;
+    public void opened(Service service) {
+        opened[service.priority().ordinal()]++;
+        add(service, State.ACTIVE, 1);
     }
 
     public void moved(Service service, State from, State to) {
@@ -62,7 +62,13 @@ public final class CallCounts {
         open[cell(service.priority(), state)] += calls;
         if (state == State.OVERDUE) {
             overdue.merge(service, calls, Integer::sum);
+        } else if (state == State.ACTIVE && service.priority().isTransfer()) {
+            changeOf(service).active += calls;
         }
+    }
+
+    private ServicePace.Change changeOf(Service transfer) {
+        return transfers.computeIfAbsent(transfer, _ -> new ServicePace.Change());
     }
 
     public void closed(Service service, State from, boolean withOutcome) {
@@ -70,6 +76,9 @@ public final class CallCounts {
         if (withOutcome) {
             settled++;
             settledOf[service.priority().ordinal()]++;
+            if (service.priority().isTransfer()) {
+                changeOf(service).settled++;
+            }
         }
     }
 
@@ -93,13 +102,13 @@ public final class CallCounts {
     }
 
     /** The first request of a void, refund or payout was refused. This is besides the other counts. */
-    public void refusedFirst(Priority priority) {
-        telling[priority.ordinal()]++;
+    public void refusedFirst(Service service) {
+        changeOf(service).telling++;
     }
 
     /** A service that refuses many calls has taken one, at this request. */
     public void tookAmongRefusals(Service service, int requests) {
-        telling[service.priority().ordinal()] += Math.max(0, requests - 2);
+        changeOf(service).telling += Math.max(0, requests - 2);
         taking.merge(service, requests > 1, Boolean::logicalOr);
     }
 
@@ -112,6 +121,14 @@ public final class CallCounts {
     public void answered(long tookMs) {
         answered++;
         answerMs += tookMs;
+    }
+
+    /** See {@link ServicePace.Change#telling}. */
+    int telling(Priority priority) {
+        return transfers.entrySet().stream()
+                .filter(each -> each.getKey().priority() == priority)
+                .mapToInt(each -> each.getValue().telling)
+                .sum();
     }
 
     int open(Priority priority, State state) {

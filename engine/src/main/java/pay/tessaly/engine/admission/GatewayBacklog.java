@@ -22,14 +22,6 @@ final class GatewayBacklog {
     /** What a slow service may have open, however few it takes. */
     private static final double MIN_SLOW_CALLS = 6;
 
-    /** It settles few calls, so its pace is taken over a longer time. */
-    private static final double SLOW_PACE_WINDOW_MS = 5000;
-
-    /** A service is slow only if it refuses more than this, beyond a few calls, for each that it takes. Strays don't. */
-    private static final double SLOW_REFUSALS_PER_CALL = 1.5;
-
-    private static final double STRAY_REFUSALS = 3;
-
     private static final long ALONE_FOR_MS = 30_000;
 
     /** One that has taken only new calls may just refuse certain ones for good. In this time a slow one takes one of those. */
@@ -44,8 +36,7 @@ final class GatewayBacklog {
     private final List<DecayingRate> reserved = rateOfEach(1000);
 
     private final List<DecayingRate> settledOf = rateOfEach(1000);
-    private final List<DecayingRate> settledLonger = rateOfEach(SLOW_PACE_WINDOW_MS);
-    private final List<DecayingRate> tellingRefusals = rateOfEach(1000);
+    private final Map<Service, ServicePace> paces = new HashMap<>();
 
     /** By priority, for how much longer the pace of other calls says nothing of it. */
     private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
@@ -65,8 +56,7 @@ final class GatewayBacklog {
 
     void pass(long elapsedMs) {
         settledOf.forEach(each -> each.pass(elapsedMs));
-        settledLonger.forEach(each -> each.pass(elapsedMs));
-        tellingRefusals.forEach(each -> each.pass(elapsedMs));
+        paces.values().forEach(each -> each.pass(elapsedMs));
         Arrays.setAll(aloneForMs, each -> aloneForMs[each] - elapsedMs);
         slowForMs.replaceAll((_, leftMs) -> leftMs - elapsedMs);
         slowForMs.values().removeIf(leftMs -> leftMs <= 0);
@@ -83,14 +73,13 @@ final class GatewayBacklog {
         for (Priority each : Priority.OPERATIONS) {
             reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]);
             settledOf.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
-            settledLonger.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
-            tellingRefusals.get(each.ordinal()).add(counts.telling[each.ordinal()]);
             if (counts.refusingAlone.contains(each)) {
                 aloneForMs[each.ordinal()] = ALONE_FOR_MS;
             }
         }
+        counts.transfers.forEach((service, change) -> paceOf(service).add(change));
         counts.taking.forEach((service, hadRefusedIt) -> {
-            if (isOftenRefused(service.priority())) {
+            if (paceOf(service).isOftenRefused()) {
                 slowForMs.merge(service, hadRefusedIt ? ALONE_FOR_MS : SUSPECT_FOR_MS, Math::max);
             }
         });
@@ -100,11 +89,8 @@ final class GatewayBacklog {
                 (counts.answerMs / 1000.0 - latencyS * counts.answered) / Math.max(AVERAGE_OVER_CALLS, counts.answered);
     }
 
-    private boolean isOftenRefused(Priority priority) {
-        return tellingRefusals.get(priority.ordinal()).count()
-                > STRAY_REFUSALS
-                        + SLOW_REFUSALS_PER_CALL
-                                * settledOf.get(priority.ordinal()).count();
+    private ServicePace paceOf(Service transfer) {
+        return paces.computeIfAbsent(transfer, _ -> new ServicePace());
     }
 
     void reserve(Priority priority, int calls) {
@@ -171,9 +157,7 @@ final class GatewayBacklog {
     }
 
     boolean isSlow(Priority priority, int place) {
-        return place == Service.ANY_PLACE
-                ? slowForMs.keySet().stream().anyMatch(each -> each.priority() == priority)
-                : slowForMs.containsKey(new Service(place, priority));
+        return slowForMs.containsKey(new Service(place, priority));
     }
 
     /**
@@ -188,8 +172,9 @@ final class GatewayBacklog {
 
     /** The same for a {@link #isSlow slow} service, which has shown how little it takes. */
     double slowWindow(Priority priority, int place, double waitS) {
+        ServicePace pace = paceOf(new Service(place, priority));
         // It often seems down for a while, and the calls that this leaves overdue still need its turns.
-        return Math.max(MIN_SLOW_CALLS, settledLonger.get(priority.ordinal()).perS() * (latencyS + waitS))
-                - calls(priority, totals.open(priority, ACTIVE) + overdue(priority, place));
+        return Math.max(MIN_SLOW_CALLS, pace.settledPerS() * (latencyS + waitS))
+                - calls(priority, pace.active() + overdue(priority, place));
     }
 }

@@ -117,7 +117,7 @@ public final class GatewayCapacity {
         advance(nowMs);
         backlog.add(counts);
         callTokens.take(-counts.unsent);
-        runPace.refused(counts.telling[Priority.PAYOUT.ordinal()]);
+        runPace.refused(counts.telling(Priority.PAYOUT));
         if (!limit.isOn()) {
             checkoutRefusals.unlimited();
         }

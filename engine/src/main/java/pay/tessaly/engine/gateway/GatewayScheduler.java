@@ -45,6 +45,11 @@ public final class GatewayScheduler {
 
     private static final long UNLUCKY_PAUSE_MS = 1000;
 
+    /** The same for one that is told to wait. It is back as soon as it may be, ahead of newer calls that were told the same. */
+    private static final int UNLUCKY_PUT_OFF_REQUESTS = 4;
+
+    private static final long UNLUCKY_PUT_OFF_PAUSE_MS = 100;
+
     private final Loop loop;
     private final Gateway gateway;
     private final int places;
@@ -79,7 +84,7 @@ public final class GatewayScheduler {
         this.capacity = capacity;
         this.timeouts = timeouts;
         this.meters = meters;
-        refusing = new RefusingServices(loop, this::sendInTurn);
+        refusing = new RefusingServices(loop, this::sendInTurn, capacity::isSlow);
         meters.watch(this::measure);
         setKeyTtl(agreedKeyTtlMs.getAsLong());
         loop.every(1000, () -> setKeyTtl(agreedKeyTtlMs.getAsLong()));
@@ -206,7 +211,7 @@ public final class GatewayScheduler {
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, tookMs);
             if (first && askedOf(inFlightCall).priority().isTransfer()) {
-                counts().refusedFirst(Priority.of(inFlightCall.kind));
+                counts().refusedFirst(askedOf(inFlightCall));
                 refusing.answeredFirst(askedOf(inFlightCall), true);
             }
             hurryIfUnlucky(inFlightCall, retryAfterMs);
@@ -256,8 +261,11 @@ public final class GatewayScheduler {
     /** A slow service takes whichever call comes next. New calls pause least, so without this an old one could lose for minutes. */
     private void hurryIfUnlucky(InFlightCall inFlightCall, long retryAfterMs) {
         int requests = inFlightCall.progress().requests();
-        if (requests >= UNLUCKY_REQUESTS && capacity.isSlow(askedOf(inFlightCall))) {
-            loop.schedule(retryAfterMs + loop.random().nextLong(UNLUCKY_PAUSE_MS / 2, UNLUCKY_PAUSE_MS), () -> {
+        boolean isPutOff = retryAfterMs > 0;
+        if (requests >= (isPutOff ? UNLUCKY_PUT_OFF_REQUESTS : UNLUCKY_REQUESTS)
+                && capacity.isSlow(askedOf(inFlightCall))) {
+            long pauseMs = isPutOff ? UNLUCKY_PUT_OFF_PAUSE_MS : UNLUCKY_PAUSE_MS;
+            loop.schedule(retryAfterMs + loop.random().nextLong(pauseMs / 2, pauseMs), () -> {
                 if (inFlightCall.progress().requests() == requests) {
                     inFlightCall.hurry();
                 }
@@ -332,7 +340,7 @@ public final class GatewayScheduler {
 
     void opened(InFlightCall inFlightCall) {
         open++;
-        counts().opened(Priority.of(inFlightCall.kind));
+        counts().opened(serviceOf(inFlightCall));
         if (inFlightCall.isPending() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
         }

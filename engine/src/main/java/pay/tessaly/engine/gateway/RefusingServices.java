@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.Service;
 
@@ -19,6 +20,9 @@ final class RefusingServices {
 
     /** Each call that waits is tried in about a minute, in case it is only the others that are refused. */
     private static final int PROBES_FOR_ALL = 120;
+
+    /** A service that is only slow takes whichever call comes next, and those of other nodes don't wait. */
+    private static final int CALLS_A_PROBE_IF_SLOW = 4;
 
     private static final double SHARE_OVER_CALLS = 16;
 
@@ -38,6 +42,7 @@ final class RefusingServices {
 
     private final Loop loop;
     private final Consumer<InFlightCall> release;
+    private final Predicate<Service> isSlow;
     private final Map<Service, Streak> streaks = new HashMap<>();
 
     /** Only of those that have refused lately. */
@@ -46,7 +51,8 @@ final class RefusingServices {
     /** How many calls in a row each has refused at their first request. */
     private final Map<Service, Integer> firstRefusals = new HashMap<>();
 
-    RefusingServices(Loop loop, Consumer<InFlightCall> release) {
+    RefusingServices(Loop loop, Consumer<InFlightCall> release, Predicate<Service> isSlow) {
+        this.isSlow = isSlow;
         this.loop = loop;
         this.release = release;
     }
@@ -104,17 +110,18 @@ final class RefusingServices {
         }
         streak.waiting.add(refused);
         if (!streak.isProbing) {
-            probeSoon(streak);
+            probeSoon(service, streak);
         }
         return true;
     }
 
-    private void probeSoon(Streak streak) {
+    private void probeSoon(Service service, Streak streak) {
         streak.isProbing = !streak.waiting.isEmpty();
         if (streak.isProbing) {
             loop.schedule(PROBE_EVERY_MS, () -> {
-                release(streak, 1 + streak.waiting.size() / PROBES_FOR_ALL);
-                probeSoon(streak);
+                int least = isSlow.test(service) ? CALLS_A_PROBE_IF_SLOW : 1;
+                release(streak, least + streak.waiting.size() / PROBES_FOR_ALL);
+                probeSoon(service, streak);
             });
         }
     }

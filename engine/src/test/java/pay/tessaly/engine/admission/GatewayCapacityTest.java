@@ -21,7 +21,7 @@ class GatewayCapacityTest {
     private void open(int calls, Priority priority, State state) {
         CallCounts counts = new CallCounts();
         for (int i = 0; i < calls; i++) {
-            counts.opened(priority);
+            counts.opened(new Service(0, priority));
             counts.moved(new Service(0, priority), State.ACTIVE, state);
         }
         capacity.report(counts, loop.nowMs);
@@ -84,7 +84,7 @@ class GatewayCapacityTest {
             int granted = capacity.takeSpare(Priority.PAYOUT, 500, loop.nowMs);
             CallCounts counts = new CallCounts();
             for (int i = 0; i < granted; i++) {
-                counts.opened(Priority.PAYOUT);
+                counts.opened(new Service(0, Priority.PAYOUT));
                 counts.sent();
                 counts.answered(0);
                 counts.closed(new Service(0, Priority.PAYOUT), State.ACTIVE, true);
@@ -231,6 +231,42 @@ class GatewayCapacityTest {
                 assertThat(whyCrowded()).as("after %s s", second).isNull();
             }
         }
+    }
+
+    /** For 10 s, the first gateway takes two refunds a second and refuses ten, and the second takes twenty and has fifty open. */
+    private void refundAtASlowGatewayAndAHealthyOne() {
+        Service slow = new Service(0, Priority.REFUND);
+        Service healthy = new Service(1, Priority.REFUND);
+        for (int step = 0; step < 20; step++) {
+            loop.nowMs += 500;
+            CallCounts counts = new CallCounts();
+            for (int i = 0; i < 5; i++) {
+                counts.refusedFirst(slow);
+            }
+            counts.opened(slow);
+            counts.tookAmongRefusals(slow, 2);
+            counts.closed(slow, State.ACTIVE, true);
+            for (int i = 0; i < 10; i++) {
+                counts.opened(healthy);
+                if (step >= 5) {
+                    counts.closed(healthy, State.ACTIVE, true);
+                }
+            }
+            capacity.report(counts, loop.nowMs);
+        }
+    }
+
+    @Test
+    void eachGatewayGetsRefundsByItsOwnPace() {
+        refundAtASlowGatewayAndAHealthyOne();
+        int taken = 0;
+        while (ask(Priority.REFUND) == null) {
+            taken++;
+        }
+
+        assertThat(taken).as("7.5 s of two a second").isBetween(10, 15);
+        assertThat(capacity.admit(Priority.REFUND, 1, 1, TIMEOUT_MS, loop.nowMs))
+                .isNull();
     }
 
     @Test

@@ -8,14 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Service;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -85,6 +88,10 @@ class GatewaySchedulerTest {
 
     /** A thousand, on a reactor that has settled nothing yet. */
     private void startCalls(List<HttpGateway.Endpoint> endpoints) {
+        startCalls(endpoints, OperationRef.Kind.CAPTURE, 1000);
+    }
+
+    private void startCalls(List<HttpGateway.Endpoint> endpoints, OperationRef.Kind kind, int count) {
         var timeouts = new CallTimeouts(loop);
         var gateway = new HttpGateway(endpoints, "key", new References("test"), timeouts);
         var scheduler = new GatewayScheduler(
@@ -98,9 +105,8 @@ class GatewaySchedulerTest {
                 new SpoiledKeys(),
                 _ -> null,
                 _ -> {});
-        for (int i = 0; i < 1000; i++) {
-            dispatcher.start(new GatewayCall(
-                    new OperationRef(OperationRef.Kind.CAPTURE, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
+        for (int i = 0; i < count; i++) {
+            dispatcher.start(new GatewayCall(new OperationRef(kind, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
         }
         loop.runTimers();
     }
@@ -141,6 +147,28 @@ class GatewaySchedulerTest {
             loop.runTimers();
         }
         assertThat(whyFullAt(1)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 4"})
+    void aServiceThatSeemsDownIsTriedMoreOftenIfItIsKnownToBeSlow(boolean isSlow, int callsAProbe) {
+        List<Long> triedMs = new ArrayList<>();
+        HttpGateway.Endpoint refusing = (request, timeoutMs, then) -> {
+            triedMs.add(loop.nowMs);
+            answering(429).send(request, timeoutMs, then);
+        };
+        if (isSlow) {
+            CallCounts counts = new CallCounts();
+            counts.tookAmongRefusals(new Service(0, Priority.REFUND), 10);
+            capacity.report(counts, 0);
+        }
+        startCalls(List.of(refusing), OperationRef.Kind.REFUND, 100);
+        for (loop.nowMs = 0; loop.nowMs < 20_000; loop.nowMs += 100) {
+            loop.runTimers();
+        }
+
+        // Each turn of this loop runs every timer, and so one probe.
+        assertThat(triedMs).filteredOn(ms -> ms >= 10_000).hasSize(100 * callsAProbe);
     }
 
     @Test

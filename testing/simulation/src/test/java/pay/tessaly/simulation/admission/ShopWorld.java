@@ -1,6 +1,9 @@
 package pay.tessaly.simulation.admission;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -14,14 +17,20 @@ import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** Three nodes with one shard of each kind, for scripts about what payments share. Callbacks are lost. */
+/** Three nodes with one shard of each kind unless more are asked for, for scripts about what payments share. Callbacks are lost. */
 abstract class ShopWorld {
     final Timeline time = new Timeline(1, null);
-    final World world = new World(time, new Shape(3, 0, 1, 1, 1, 1 << 20, 86_400_000, 0));
-    final Shop shop = new Shop(world);
+    final World world;
+    final Shop shop;
     final GatewayFront front;
 
     ShopWorld() {
+        this(1, 1);
+    }
+
+    ShopWorld(int checkoutShards, int ledgerShards) {
+        world = new World(time, new Shape(3, 0, 1, checkoutShards, ledgerShards, 1 << 20, 86_400_000, 0));
+        shop = new Shop(world);
         RetriesPauseAndEnd.watch(world);
         world.found();
         front = new GatewayFront(world);
@@ -73,6 +82,58 @@ abstract class ShopWorld {
                         + ' '
                         + checkout.path("reason").asString(""))
                 .strip();
+    }
+
+    /** Those that were accepted, by their state a minute later. */
+    record Refunds(List<String> made, List<String> late) {
+        void expectNoneLate() {
+            assertThat(made).isNotEmpty();
+            assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
+        }
+    }
+
+    /** It starts in 5 s, and repeats none that is refused. */
+    final Refunds askForRefunds(int count, long everyMs) {
+        Refunds refunds = new Refunds(new ArrayList<>(), new ArrayList<>());
+        for (int i = 0; i < count; i++) {
+            String path = refundOf(i);
+            Runnable check = () -> world.client()
+                    .call(
+                            "GET",
+                            path,
+                            "",
+                            read -> (read.text("status").equals("succeeded") ? refunds.made : refunds.late).add(path));
+            time.afterMs(
+                    5000 + everyMs * i,
+                    () -> world.client().call("PUT", path, "{\"seller\": \"s0\", \"amount\": 10}", reply -> {
+                        if (reply.isSuccess()) {
+                            time.afterMs(60_000, check);
+                        }
+                    }));
+        }
+        return refunds;
+    }
+
+    final void takeOneRefundEvery(long everyMs) {
+        takeOneRefundEvery(everyMs, _ -> true);
+    }
+
+    final void takeOneRefundEvery(long everyMs, Predicate<Request> mayWin) {
+        long[] nextMs = {0};
+        answer(
+                request -> {
+                    if (!request.target().equals("/v1/refunds")) {
+                        return false;
+                    }
+                    boolean tooSoon = !mayWin.test(request) || time.nowMs() < nextMs[0];
+                    nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + everyMs;
+                    return tooSoon;
+                },
+                429);
+    }
+
+    static String refundOf(int checkout) {
+        return "/v1/checkouts/c" + checkout + "/refunds/r";
     }
 
     /** Places holds, and comes back 30 s before the first of them expires. The nodes are off in between. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,7 +152,7 @@ class StuckPaymentsTest extends ShopWorld {
         shop.expectAccepted(0.99, 5, 160_000, "while refunds are at their limit");
 
         refunds.expectNoneLate();
-        assertThat(refunds.made).hasSizeGreaterThan(60_000 / everyMs);
+        assertThat(refunds.made()).hasSizeGreaterThan(60_000 / everyMs);
     }
 
     @Test
@@ -190,36 +189,6 @@ class StuckPaymentsTest extends ShopWorld {
         refunds.expectNoneLate();
     }
 
-    /** Those that were accepted, by their state a minute later. */
-    private record Refunds(List<String> made, List<String> late) {
-        void expectNoneLate() {
-            assertThat(made).isNotEmpty();
-            assertThat(late.size()).as("late, beside %s in time", made.size()).isZero();
-        }
-    }
-
-    /** It starts in 5 s, and repeats none that is refused. */
-    private Refunds askForRefunds(int count, long everyMs) {
-        Refunds refunds = new Refunds(new ArrayList<>(), new ArrayList<>());
-        for (int i = 0; i < count; i++) {
-            String path = refundOf(i);
-            Runnable check = () -> world.client()
-                    .call(
-                            "GET",
-                            path,
-                            "",
-                            read -> (read.text("status").equals("succeeded") ? refunds.made : refunds.late).add(path));
-            time.afterMs(
-                    5000 + everyMs * i,
-                    () -> world.client().call("PUT", path, "{\"seller\": \"s0\", \"amount\": 10}", reply -> {
-                        if (reply.isSuccess()) {
-                            time.afterMs(60_000, check);
-                        }
-                    }));
-        }
-        return refunds;
-    }
-
     private static String keyOf(Request request) {
         return String.valueOf(request.headers().get("idempotency-key"));
     }
@@ -244,28 +213,6 @@ class StuckPaymentsTest extends ShopWorld {
         }
 
         assertThat(replies).filteredOn(reply -> reply.status() == 429).isEmpty();
-    }
-
-    private void takeOneRefundEvery(long everyMs) {
-        takeOneRefundEvery(everyMs, _ -> true);
-    }
-
-    private void takeOneRefundEvery(long everyMs, Predicate<Request> mayWin) {
-        long[] nextMs = {0};
-        answer(
-                request -> {
-                    if (!request.target().equals("/v1/refunds")) {
-                        return false;
-                    }
-                    boolean tooSoon = !mayWin.test(request) || time.nowMs() < nextMs[0];
-                    nextMs[0] = tooSoon ? nextMs[0] : time.nowMs() + everyMs;
-                    return tooSoon;
-                },
-                429);
-    }
-
-    private static String refundOf(int checkout) {
-        return "/v1/checkouts/c" + checkout + "/refunds/r";
     }
 
     @Test
