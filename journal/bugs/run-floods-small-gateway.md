@@ -18,9 +18,9 @@ Those then fell so low that the nodes took the full gateway for a payout service
 | A burst of refusals cuts the run without a floor | The run left a third of the spare calls unused |
 | A node with few checkouts always sets a limit first | 3 seeds of 300 failed at 50 calls a second, against 7. But a quiet shop lost up to 22% of its checkouts to a slow refund service |
 
-**Cost.** A run takes about 6 s to reach 150 payouts a second on a node. Among strays it stays slow for a minute after a limit.
+**Cost.** A run takes about 6 s to reach 150 payouts a second on a node. Among strays it [stays slow for a minute](strays-slow-a-run-for-a-minute.md) after a limit.
 
 **What is left.** 9 of 300 new seeds still fail, such as 2024: up to 15% of the calls are refused, or up to 5% of the checkouts. In those that were traced on the way, nodes with few checkouts still took a full gateway for a payout service in trouble, or each other's excess for strays.
-No test marks it, since a seed fails or passes with any change to the code.
+With those two checks left out, all nine ended every checkout, and the gateway made no operation twice.
 
-**Test.** In `GatewayCapacityTest`: `aRunStartsSlowlyAndIsThenHeldBackNoMore`, `aLimitThatIsLiftedFreesARunOnlyByDegrees` and `aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays`.
+**Test.** In `GatewayCapacityTest`: `aRunStartsSlowlyAndIsThenHeldBackNoMore`, `aLimitThatIsLiftedFreesARunOnlyByDegrees` and `aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays`. `RareSeedsTest.aRunDoesNotFloodASmallGateway` is expected to fail.

@@ -22,5 +22,6 @@
 **What failed.** Letting the share rise for 10 s after any lift took overload for strays: 13% refused there.
 
 **What is left.** At 13 calls a second on a node, a trial has three calls, and shows little. A node's first limit among strays can also come at any time, and costs checkouts for about 10 s.
+And what the trials showed of a real overload outlasts it. In seed 2143 of `stray-refusals`, the only one of 300 to fail, that brought a node's limit back among the strays that followed, and 13% of the checkouts got 429.
 
-**Tests.** `AdaptiveRateLimitTest.straysThatFollowOverloadSeldomBringTheLimitBack`. `norDoTheyAtAShopWithFewCalls` is expected to fail.
+**Tests.** `AdaptiveRateLimitTest.straysThatFollowOverloadSeldomBringTheLimitBack`. `norDoTheyAtAShopWithFewCalls` and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne` are expected to fail.
