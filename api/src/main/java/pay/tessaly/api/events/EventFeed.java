@@ -99,7 +99,8 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                     json,
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
-                    event -> EventViews.of(event).write(json));
+                    event -> EventViews.of(event.named(exchange.placement().settings()))
+                            .write(json));
             json.writeStringProperty("next", page.next().text(exchange.placement()))
                     .writeBooleanProperty("more", page.more());
         });

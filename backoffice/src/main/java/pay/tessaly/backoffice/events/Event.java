@@ -3,6 +3,7 @@ package pay.tessaly.backoffice.events;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.FinishTime;
@@ -70,6 +72,16 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             default -> false;
         };
         return isEvent ? new Event(item.kind(), item.key(), item.value().rest()) : null;
+    }
+
+    /**
+     * With the key that its id is made from. A late fact's has changed in V0_4, to tell several gateways' apart. With one gateway it keeps
+     * the old one here, so that a fact which an earlier release booked, and a restored cluster books again, is one event.
+     */
+    public Event named(Map<String, String> clusterSettings) {
+        return kind == Stored.LATE_FACT && !GatewaySettings.hasSeveral(clusterSettings)
+                ? new Event(kind, LateFact.read(new Decoder(value)).plainKey(), value)
+                : this;
     }
 
     public static String typeOf(LateFact fact) {

@@ -54,7 +54,7 @@ public final class EventsExtension implements StateMachineExtension {
             Function<Event, Event.View> views,
             Meters meters) {
         this.meters = meters;
-        this.views = views;
+        this.views = event -> views.apply(event.named(reactor.view().placement().settings()));
         this.reactor = reactor;
         this.shard = shard;
         this.archive = archive;

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
@@ -26,7 +27,6 @@ import pay.tessaly.money.saga.OperationRef;
  * state: no notice is taken, and nothing counts as delivered. A ledger shard needs no hold, as its image comes before any of theirs.
  */
 final class FailureCourier implements Matching.OtherShards {
-    private static final int FACTS_PER_TURN = 200;
     private static final long PAUSE_MS = 1000;
 
     private final Reactor reactor;
@@ -41,6 +41,7 @@ final class FailureCourier implements Matching.OtherShards {
 
     private List<ReconcileCommand.FailedElsewhere> untold = List.of();
     private int factsRead = -1;
+    private boolean hasResumed;
     private long dueMs = Long.MIN_VALUE;
 
     FailureCourier(
@@ -64,8 +65,13 @@ final class FailureCourier implements Matching.OtherShards {
             return;
         }
         if (untold.isEmpty()) {
+            if (!hasResumed && RecoveryStage.of(reactor.view().placement()).hasResumed()) {
+                // What was told before that wasn't saved.
+                hasResumed = true;
+                factsRead = -1;
+            }
             int from = factsRead < 0 ? state.factsTold() : factsRead;
-            List<LateFact> facts = state.lateFacts(from, FACTS_PER_TURN);
+            List<LateFact> facts = state.lateFacts(from, ReconcileCommand.Told.FACTS_AT_ONCE);
             factsRead = from + facts.size();
             untold = facts.stream()
                     .map(LateFact::booked)
@@ -78,7 +84,7 @@ final class FailureCourier implements Matching.OtherShards {
                     .filter(notice -> !deliver(
                             notice, ShardKinds.CHECKOUT, notice.failure().id()))
                     .toList();
-            if (untold.isEmpty()) {
+            if (untold.isEmpty() && hasResumed) {
                 propose.accept(new ReconcileCommand.Told(factsRead));
             }
         }

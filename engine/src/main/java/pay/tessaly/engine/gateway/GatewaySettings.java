@@ -49,6 +49,11 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         return founded == null ? addresses : List.of(founded.split(","));
     }
 
+    /** That is settled when the cluster is founded. */
+    public static boolean hasSeveral(Map<String, String> clusterSettings) {
+        return clusterSettings.getOrDefault(ADDRESSES, "").contains(",");
+    }
+
     SharedTerm<Long> keyTtl() {
         return new SharedTerm<>(KEY_TTL, keyTtlMs, Long::valueOf, String::valueOf, Math::min);
     }

@@ -8,6 +8,7 @@ import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Declines.Row;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
 
 /**
  * Books the operations that succeeded and were then declined, since V0_4. The decline is saved first. It becomes a failure
@@ -115,8 +116,44 @@ record Failures(Reconciliation state) implements Declines.Booker {
     private void takeRow(Decline decline, String rowsSeller, long nowMs) {
         OperationRef ref = decline.ref();
         String seller = rowsSeller.isEmpty() ? state.books().sellerOf(ref) : rowsSeller;
-        state.record(Movement.failureOf(decline), ref, seller, state.books().stepOf(ref) != null, nowMs);
+        boolean isSilent = state.books().stepOf(ref) != null || mayAwaitSagas();
+        state.record(Movement.failureOf(decline), ref, seller, isSilent, nowMs);
         declines().save(decline, Row.TAKEN_UNPOSTED);
+    }
+
+    /** A lost checkout or refund may yet be sent again, and its events must come before its failure's. */
+    boolean mayAwaitSagas() {
+        return state.books() instanceof CheckoutBooks books
+                && books.shard().restoration().count() > 0;
+    }
+
+    /** A restored saga gets its failure at once, and has its own event only when the ledger has answered. */
+    boolean awaitsEndOfSaga(OperationRef ref) {
+        return mayAwaitSagas()
+                && state.books()
+                        .isOpen(
+                                ref.kind() == OperationRef.Kind.REFUND
+                                        ? Saga.key(ref.owner(), ref.part())
+                                        : ref.owner());
+    }
+
+    /** Whether a checkout shard's failure has an event of its own: it has, unless its saga took only the decline. */
+    boolean deservesEvent(LateFact fact) {
+        Movement failure = fact.booked().movement();
+        Declines.Saved saved =
+                declines().find(fact.booked().owner(), failure.id(), failure.currency(), failure.amount());
+        return saved == null
+                || saved.row() != Row.TAKEN_UNPOSTED
+                || state.books().stepOf(saved.decline().ref()) == null;
+    }
+
+    /** A refund's is known only once the refund is. */
+    String sellerOf(LateFact fact) {
+        Booked booked = fact.booked();
+        return booked.seller().isEmpty()
+                ? state.books()
+                        .sellerOf(new OperationRef(OperationRef.Kind.REFUND, booked.checkout(), fact.transfer(), 1))
+                : booked.seller();
     }
 
     private Row rowOf(Decline decline) {

@@ -14,7 +14,8 @@ import pay.tessaly.base.FeatureLevel;
  * @param series as a {@link Break}'s
  * @param number counts from 1 on each shard
  * @param transfer the id of the refund or payout that failed, otherwise empty
- * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all
+ * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all.
+ *     In a restored shard it may also await its saga
  */
 public record LateFact(
         int shard, int series, int number, Booked booked, long bookedAtMs, String transfer, boolean isSilent)
@@ -44,6 +45,11 @@ public record LateFact(
 
     private static String key(String operation, int gateway) {
         return "!late#" + gateway + ':' + operation;
+    }
+
+    /** The key that releases before V0_4 gave the same fact. */
+    public String plainKey() {
+        return plainKey(booked.movement().id());
     }
 
     /** That of a fee's or bank transfer's key, or 0 if it has none. */
@@ -103,7 +109,8 @@ public record LateFact(
         return new LateFact(shard, series, number, booked, bookedAtMs, isFailure ? in.text() : "", isSilent);
     }
 
-    LateFact announced(long nowMs) {
-        return new LateFact(shard, series, number, booked, nowMs, transfer, false);
+    LateFact announced(String seller, long nowMs) {
+        var named = new Booked(booked.movement(), booked.checkout(), seller);
+        return new LateFact(shard, series, number, named, nowMs, transfer, false);
     }
 }

@@ -78,8 +78,14 @@ public sealed interface ReconcileCommand extends Encodable {
      */
     record FailedElsewhere(Movement failure) implements ReconcileCommand {}
 
-    /** The failures among this many of the shard's late facts have been told. Only the leader proposes it, since V0_4. */
-    record Told(int lateFacts) implements ReconcileCommand {}
+    /**
+     * The failures among this many of the shard's late facts have been told, and those that have waited for a restored saga get their events.
+     * Only the leader proposes it, since V0_4, and not before a restored cluster is resumed.
+     */
+    record Told(int lateFacts) implements ReconcileCommand {
+        /** The failures that it adds are all among this many last ones. */
+        public static final int FACTS_AT_ONCE = 200;
+    }
 
     /** Pairs an unknown row that was resolved before V0_4 with its failure. Only the leader proposes it, since V0_4. */
     record PairResolved(int number) implements ReconcileCommand {}

@@ -81,6 +81,10 @@ public final class Reconciliation implements Encodable {
                 yield Verdict.OK;
             }
             case ReconcileCommand.Told(int count) -> {
+                if (failures.mayAwaitSagas()) {
+                    int from = Math.max(factsTold(), count - ReconcileCommand.Told.FACTS_AT_ONCE);
+                    announceWaiting(lateFacts(from, Math.max(0, count - from)), nowMs);
+                }
                 archive.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
             }
@@ -264,12 +268,13 @@ public final class Reconciliation implements Encodable {
         String seller = books.sellerOf(parent);
         long excess = books.book(fact, parent, nowMs);
         Archive.Item listed = LateFact.find(archive, fact.id(), parent.owner(), books.level());
+        boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
-            record(fact, parent, seller, false, nowMs);
+            record(fact, parent, seller, mayWait, nowMs);
         } else {
             LateFact unposted = LateFact.read(listed.value());
-            if (unposted.isSilent()) {
-                archive.append(Stored.LATE_FACT, listed.key(), unposted.announced(nowMs));
+            if (unposted.isSilent() && !(mayWait && unposted.shard() == shard && unposted.number() > factsTold())) {
+                announce(listed.key(), unposted, seller, nowMs);
             }
         }
         if (excess > 0) {
@@ -277,6 +282,24 @@ public final class Reconciliation implements Encodable {
             Difference.Cause cause = fact.net() < 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.DUPLICATE;
             // The totals get the whole fact, so the excess isn't counted apart.
             breaks.add(new Difference(cause, part, null, "", checkoutOf(parent), seller), new Sums(), nowMs);
+        }
+    }
+
+    private void announce(String key, LateFact silent, String seller, long nowMs) {
+        long position = archive.append(Stored.LATE_FACT, key, silent.announced(seller, nowMs));
+        if (silent.shard() == shard && !silent.booked().seller().equals(seller)) {
+            archive.append(Stored.LATE_FACT_INDEX, numberKey(silent.number()), out -> out.number(position));
+        }
+    }
+
+    /** Gives their events to the failures among these that have waited for one. A child of a split doesn't know that they wait. */
+    private void announceWaiting(List<LateFact> facts, long nowMs) {
+        for (LateFact fact : facts) {
+            String key = LateFact.key(fact.booked(), 0, books.level());
+            Archive.Item latest = fact.isSilent() ? archive.find(key) : null;
+            if (latest != null && LateFact.read(latest.value()).isSilent() && failures.deservesEvent(fact)) {
+                announce(key, fact, failures.sellerOf(fact), nowMs);
+            }
         }
     }
 

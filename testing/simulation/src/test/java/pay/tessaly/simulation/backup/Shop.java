@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
@@ -35,12 +36,22 @@ final class Shop {
     private @Nullable Disk backup;
 
     Shop() {
-        this(3, 1, 2);
+        this(FeatureLevel.LATEST);
+    }
+
+    Shop(FeatureLevel build) {
+        this(3, 1, 2, build);
     }
 
     Shop(int nodes, int checkoutShards, int ledgerShards) {
+        this(nodes, checkoutShards, ledgerShards, FeatureLevel.LATEST);
+    }
+
+    private Shop(int nodes, int checkoutShards, int ledgerShards, FeatureLevel build) {
         world = new World(
-                new Timeline(1, null), new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, 86_400_000, 0));
+                new Timeline(1, null),
+                new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, 86_400_000, 0),
+                build);
         steps = new RestoreSteps(world);
         world.found();
         world.endFaultyTime();

@@ -1,0 +1,18 @@
+# restored-refund-returns-before-it-succeeds
+
+**Found by** a model-run test of restores.
+
+**How it showed.** A refund succeeded and failed late, both after the backup. The restored feed had `refund.returned`, without a seller, and then `refund.succeeded`. `capture.failed` likewise came before `checkout.completed`.
+
+**Cause.** The feed's rows are read before the shop sends its requests again, and a failure that no saga knew had its event at once.
+
+**Fix.** In a restored shard such a failure is saved without an event. It gets one, with its seller, after the resume, when the leader saves [how far it has told its failures](resolved-failure-row-is-taken-twice.md).
+So does one that nobody sends again, since its shop may have heard only of the success.
+
+The first try gave the event when the failure was posted. That was still too soon: a restored saga gets its failure at once, and has its own event only when the ledger has answered.
+
+**What is left.** A request that is sent again only after the resume still has its events after its failure's. A lost chargeback's event isn't held back, and can come before its checkout's.
+
+**Cost.** Those events wait for the resume. Afterwards, in a shard that was once restored, the event of a failure whose saga is open or unknown waits until the failure has been told.
+
+**Test.** `RestoredEventsTest.aFailureComesAfterWhatFailed`, and `aRefundThatNobodySendsAgainIsReturnedAtTheResume`.
