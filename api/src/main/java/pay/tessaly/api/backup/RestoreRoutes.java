@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
@@ -126,10 +127,7 @@ public final class RestoreRoutes {
             LostPayments.book(exchange, lost -> RestoreHolds.place(exchange, lost, () -> showBooked(exchange, lost)));
             return;
         }
-        RecoveryProgress.read(exchange, "", progress -> {
-            if (!progress.isComplete()) {
-                throw Problem.unavailable("the cluster has yet to see all that the lost one did");
-            }
+        requireComplete(exchange, progress -> {
             LostPayments.book(exchange, lost -> {
                 lost.requirePosted();
                 if (progress.unsent() > 0 && !sendsUnsent) {
@@ -140,8 +138,20 @@ public final class RestoreRoutes {
                                     + " `tpay recover` lists them, and says how to fail or send them");
                 }
                 Runnable payouts = () -> lift(exchange, Intake.PAYOUTS, () -> showBooked(exchange, lost));
-                RestoreHolds.place(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts));
+                // Booking may have taken long, and a run may have been started again meanwhile.
+                requireComplete(
+                        exchange,
+                        _ -> RestoreHolds.place(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts)));
             });
+        });
+    }
+
+    private static void requireComplete(Exchange exchange, Consumer<RecoveryProgress> then) {
+        RecoveryProgress.read(exchange, "", progress -> {
+            if (!progress.isComplete()) {
+                throw Problem.unavailable("the cluster has yet to see all that the lost one did");
+            }
+            then.accept(progress);
         });
     }
 

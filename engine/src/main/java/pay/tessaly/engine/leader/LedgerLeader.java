@@ -11,6 +11,7 @@ import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
@@ -42,12 +43,30 @@ public final class LedgerLeader extends SagaLeader {
         }
     }
 
-    private void askHome(FinanceQuery query, Consumer<Decoder> then) {
+    private void askHome(FinanceQuery query, Consumer<@Nullable Decoder> then) {
         Shard home =
                 context.reactor().view().placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
-        context.reactor().router().read(home.id(), new Query.OfFinance(query), 0, answer -> {
-            if (answer instanceof Answer.Ok ok) {
-                then.accept(Reply.valueOf(ok.body()));
+        context.reactor()
+                .router()
+                .read(
+                        home.id(),
+                        new Query.OfFinance(query),
+                        0,
+                        answer -> then.accept(answer instanceof Answer.Ok ok ? Reply.valueOf(ok.body()) : null));
+    }
+
+    /** The resume goes by a recovery's status, and mustn't overtake a run that has just been started again. */
+    @Override
+    void read(Query query, Consumer<Answer> reply) {
+        if (recovery == null || !(query instanceof Query.OfRecovery(RecoveryQuery.Status _))) {
+            super.read(query, reply);
+            return;
+        }
+        recovery.learnOfRuns(knowsAll -> {
+            if (knowsAll && !hasEnded()) {
+                super.read(query, reply);
+            } else {
+                reply.accept(Answer.unavailable("a ledger shard has yet to learn of the payout runs"));
             }
         });
     }
@@ -88,8 +107,10 @@ public final class LedgerLeader extends SagaLeader {
             }
             case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) ->
                 recovery == null ? null : recovery.refusal(payOut);
-            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
-                isReplaying() ? null : refusal(Saga.key(payOut.seller(), payOut.id()));
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) -> {
+                String key = Saga.key(payOut.seller(), payOut.id());
+                yield isReplaying() || ledger.hasForgotten(key) ? null : refusal(key);
+            }
             case LedgerCommand.Release _ ->
                 releases.isStandingBy()
                         ? Answer.unavailable("the cluster was restored, and waits for `tpay promote`")

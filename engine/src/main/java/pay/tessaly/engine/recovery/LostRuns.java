@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -88,20 +89,21 @@ final class LostRuns {
     private final Ledger ledger;
     private final Searches searches;
     private final SincePromotion sincePromotion;
-    private final BiConsumer<FinanceQuery, Consumer<Decoder>> askHome;
+    private final BiConsumer<FinanceQuery, Consumer<@Nullable Decoder>> askHome;
     private Map<String, Walk> walks = Map.of();
-    private boolean knowsRuns;
+    private long listsAsked;
+    private long listTaken;
     private long promotedAtMs = Long.MAX_VALUE;
     private long askDueMs = Long.MIN_VALUE;
 
-    /** @param askHome gives the home shard's answer, or none */
+    /** @param askHome gives the home shard's answer, or null */
     LostRuns(
             Reactor reactor,
             Leader leader,
             Ledger ledger,
             Searches searches,
             SincePromotion sincePromotion,
-            BiConsumer<FinanceQuery, Consumer<Decoder>> askHome) {
+            BiConsumer<FinanceQuery, Consumer<@Nullable Decoder>> askHome) {
         this.reactor = reactor;
         this.leader = leader;
         this.ledger = ledger;
@@ -112,7 +114,7 @@ final class LostRuns {
 
     /** How many payouts the resume must still wait for. It is at least 1 while there may be more. */
     int count() {
-        boolean hasMore = !knowsRuns || walks.values().stream().anyMatch(this::hasMore);
+        boolean hasMore = listTaken == 0 || walks.values().stream().anyMatch(this::hasMore);
         return stage().hasResumed() ? 0 : Math.max(unanswered(), hasMore ? 1 : 0);
     }
 
@@ -121,18 +123,36 @@ final class LostRuns {
     }
 
     void tick() {
-        if (stage() == RecoveryStage.REPLAYING && reactor.loop().nowMs() >= askDueMs) {
-            askDueMs = reactor.loop().nowMs() + ASK_AGAIN_MS;
-            promotedAtMs = Math.min(promotedAtMs, reactor.loop().wallMs());
-            long backupAtMs = RecoveryStage.backupAtMs(reactor.view().placement());
-            askHome.accept(FinanceQuery.Subject.SCHEDULES.of(""), schedules -> {
-                List<Schedule> active = schedules.list(Schedule::read);
-                askHome.accept(
-                        FinanceQuery.Subject.RUNS.page(Trail.NONE, NEWEST_RUNS),
-                        runs -> take(active, runs.list(Run::read), backupAtMs));
-            });
+        if (reactor.loop().nowMs() >= askDueMs) {
+            refresh(_ -> {});
         }
         proceed();
+    }
+
+    /** @param then is told whether {@link #count} now covers every run and schedule that exists at this call */
+    void refresh(Consumer<Boolean> then) {
+        if (stage() != RecoveryStage.REPLAYING) {
+            then.accept(true);
+            return;
+        }
+        askDueMs = reactor.loop().nowMs() + ASK_AGAIN_MS;
+        promotedAtMs = Math.min(promotedAtMs, reactor.loop().wallMs());
+        long backupAtMs = RecoveryStage.backupAtMs(reactor.view().placement());
+        long number = ++listsAsked;
+        askHome.accept(FinanceQuery.Subject.SCHEDULES.of(""), schedules -> {
+            if (schedules == null) {
+                then.accept(false);
+                return;
+            }
+            List<Schedule> active = schedules.list(Schedule::read);
+            askHome.accept(FinanceQuery.Subject.RUNS.page(Trail.NONE, NEWEST_RUNS), runs -> {
+                if (runs != null && number > listTaken) {
+                    listTaken = number;
+                    take(active, runs.list(Run::read), backupAtMs);
+                }
+                then.accept(listTaken >= number);
+            });
+        });
     }
 
     /**
@@ -148,7 +168,6 @@ final class LostRuns {
         Stream.concat(active.stream().map(each -> new Walk(each, backupAtMs, promotedAtMs)), ofRuns)
                 .forEach(walk -> next.put(walk.key, walks.getOrDefault(walk.key, walk)));
         walks = next;
-        knowsRuns = true;
     }
 
     private void proceed() {

@@ -94,9 +94,18 @@ public final class Recovery {
         return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateway, feed) : null;
     }
 
-    /** @param askHome gives the home shard's answer, or none */
-    public void searchForRuns(Ledger ledger, BiConsumer<FinanceQuery, Consumer<Decoder>> askHome) {
+    /** @param askHome gives the home shard's answer, or null */
+    public void searchForRuns(Ledger ledger, BiConsumer<FinanceQuery, Consumer<@Nullable Decoder>> askHome) {
         lostRuns = new LostRuns(reactor, leader, ledger, searches, sincePromotion, askHome);
+    }
+
+    /** @param then is told whether the status now covers every payout run and schedule that exists at this call */
+    public void learnOfRuns(Consumer<Boolean> then) {
+        if (lostRuns == null) {
+            then.accept(true);
+        } else {
+            lostRuns.refresh(then);
+        }
     }
 
     /** Takes on a call that has just been committed. A refund that the gateway has paid is settled in the same command. */

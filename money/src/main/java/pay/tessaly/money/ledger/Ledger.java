@@ -179,6 +179,11 @@ public final class Ledger implements SagaStateMachine {
         }
     }
 
+    /** Whether a {@link LedgerCommand.TryPayOut} would book this payout from its row, and send nothing. */
+    public boolean hasForgotten(String payoutKey) {
+        return forgotten != null && level.atLeast(FeatureLevel.V0_3) && forgotten.breakOf(payoutKey) != null;
+    }
+
     public void findForgottenPayoutsWith(Forgotten finder) {
         forgotten = finder;
     }
