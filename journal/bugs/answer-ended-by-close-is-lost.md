@@ -9,6 +9,6 @@
 **Fix.** Calls are failed when the channel is unregistered, which is after that. The decoder takes any close for the end of such a body, so the connection
 notes a reset, a timeout or its own close, and then gives no answer. It also takes bare line feeds and a repeated `Content-Length`.
 
-**Cost.** Such a body has no proof that it is whole, and the client doesn't insist on TLS's closing alert. A gateway's answer is JSON, which shows a cut by itself.
+**Cost.** Such a body has no proof that it is whole, and the client doesn't insist on TLS's closing alert. A gateway's answer is JSON, which shows a cut by itself, but for [a page of its feed](cut-first-row-books-the-feed-again.md).
 
 **Test.** `Http1AnswersTest`.

@@ -116,6 +116,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
             bodyBytes = 0;
             keepAlive = HttpUtil.isKeepAlive(head);
             call.status = head.status().code();
+            if (call.status == 200 && !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head)) {
+                head.headers().set(Response.ENDED_BY_CLOSE, "true");
+            }
             call.headers = new Http1HeadersView(head.headers());
             if (purpose == Purpose.NOTICES
                     && keepAlive

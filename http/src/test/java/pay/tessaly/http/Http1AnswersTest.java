@@ -59,6 +59,7 @@ class Http1AnswersTest {
         answerWith(answer).close();
         assertThat(call.join().status()).isEqualTo(200);
         assertThat(call.join().bodyText()).isEqualTo("ok");
+        assertThat(call.join().mayBeCut()).isEqualTo(answer.endsWith("OK\r\n\r\nok"));
     }
 
     @ParameterizedTest

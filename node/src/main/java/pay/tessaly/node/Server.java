@@ -150,7 +150,7 @@ public final class Server {
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<StateMachineExtension> extensions(
             Reactor reactor, Shard shard, Archive archive, Books books, ShardFeed feed) {
-        List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsAt(endpointsOf(reactor)));
+        List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsOf(reactor));
         List<StateMachineExtension> extensions = new ArrayList<>(List.of(
                 new ReconcileExtension(
                         reactor,
@@ -188,9 +188,10 @@ public final class Server {
                         .toList();
     }
 
-    private List<Settlements> feedsAt(List<HttpGateway.Endpoint> gateways) {
-        return gateways.stream()
-                .<Settlements>map(endpoint -> new HttpSettlements(endpoint, config.gatewayKey()))
+    private List<Settlements> feedsOf(Reactor reactor) {
+        return endpointsOf(reactor).stream()
+                .<Settlements>map(
+                        endpoint -> new HttpSettlements(endpoint, config.gatewayKey(), feedSorter, reactor.loop()))
                 .toList();
     }
 

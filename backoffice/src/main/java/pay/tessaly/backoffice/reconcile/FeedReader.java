@@ -168,6 +168,15 @@ final class FeedReader {
             return;
         }
         identifyDueMs = Long.MAX_VALUE;
+        readMark(nowMs, null);
+    }
+
+    /**
+     * Another mark has every shard book the feed from row 1, so it counts only when two reads in a row give it.
+     *
+     * @param unconfirmed what the read just before gave, if this one is its check
+     */
+    private void readMark(long nowMs, @Nullable String unconfirmed) {
         Consumer<String> failed = why -> identifyDueMs = onFailure(why);
         settlements.read(
                 0,
@@ -175,6 +184,14 @@ final class FeedReader {
                 rows -> parse(failed, () -> {
                     String first = rows.hasNext() ? rows.next().mark() : "";
                     if (!first.equals(feed)) {
+                        if (unconfirmed == null) {
+                            readMark(nowMs, first);
+                            return;
+                        }
+                        if (!first.equals(unconfirmed)) {
+                            failed.accept("row 1 differs from one read to the next");
+                            return;
+                        }
                         forgetPages();
                     }
                     feed = first;

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,10 @@ class FeedReaderTest {
     }
 
     private FeedReader readerOf(Settlements.Row first, Settlements pages) {
+        return readerOf(() -> first, pages);
+    }
+
+    private FeedReader readerOf(Supplier<Settlements.Row> first, Settlements pages) {
         View view = new View();
         view.adopt(new Placement(
                         1,
@@ -65,7 +70,7 @@ class FeedReaderTest {
         MessageBatcher messageBatcher = new MessageBatcher(loop, view, (_, _) -> {});
         Settlements feed = (afterSeq, limit, then, failed) -> {
             if (afterSeq == 0 && limit == 1) {
-                then.accept(List.of(first).iterator());
+                then.accept(List.of(first.get()).iterator());
             } else {
                 pages.read(afterSeq, limit, then, failed);
             }
@@ -126,6 +131,26 @@ class FeedReaderTest {
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
+    }
+
+    /** A shard that is given another mark books the feed again. */
+    @ParameterizedTest
+    @CsvSource({"xaaaaaa, a", "aaxaaaa, a", "aaxyaaa, a", "aaabbbb, ab"})
+    void aMarkThatOnlyOneReadGivesNamesNoFeed(String marks, String named) {
+        int[] reads = {0};
+        FeedReader reader = readerOf(
+                () -> {
+                    String id = String.valueOf(marks.charAt(Math.min(reads[0]++, marks.length() - 1)));
+                    return new Settlements.Row(1, new Movement(id, Movement.Type.CAPTURE, "USD", 1, ""), "");
+                },
+                (_, _, then, _) -> then.accept(Collections.emptyIterator()));
+        List<String> seen = new ArrayList<>();
+
+        for (int second = 0; second < 60; second++, loop.nowMs += 1000) {
+            seen.add(reader.slice(0, 0).feed());
+        }
+
+        assertThat(String.join("", seen.stream().distinct().toList())).isEqualTo(named);
     }
 
     @Test

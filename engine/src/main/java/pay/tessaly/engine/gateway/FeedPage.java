@@ -51,6 +51,9 @@ final class FeedPage implements Iterator<Row> {
     private int start;
     private String fault = "";
 
+    /** Where the row starts that was cut last. */
+    private int lastRowStart;
+
     /** Why the rows stop before the page does, though nothing is wrong with it. */
     private String interruption = "";
 
@@ -206,6 +209,24 @@ final class FeedPage implements Iterator<Row> {
         }
     }
 
+    /** The seq of the last row, if no line break ends it, so that the page may have broken off inside it. Otherwise 0. */
+    long unendedSeq() {
+        return fault.isEmpty() && !rows.isEmpty() && !FeedRecord.isLineBreak(text.charAt(text.length() - 1))
+                ? seq - 1
+                : 0;
+    }
+
+    /** Takes the page of that row alone. Neither may end where the other goes on with the row. */
+    boolean endsWhole(byte[] csv) {
+        FeedPage alone = new FeedPage(csv, seq - 2, 1);
+        String row = text.substring(lastRowStart);
+        String again = alone.textUpTo(alone.text.length());
+        if (again.startsWith(row)) {
+            return again.length() == row.length() || FeedRecord.isLineBreak(again.charAt(row.length()));
+        }
+        return alone.fault.isEmpty() && !row.startsWith(again);
+    }
+
     /**
      * Ends the page with the rows that are sure, since a further read has failed.
      *
@@ -213,7 +234,7 @@ final class FeedPage implements Iterator<Row> {
      */
     boolean interrupt(String why) {
         if (start == text.length()) {
-            // It still lacks requireNext.
+            // It still lacks requireNext or endsWhole.
             rows.removeLast();
             seq--;
         }
@@ -223,6 +244,7 @@ final class FeedPage implements Iterator<Row> {
 
     private void add(FeedRecord row, int end) {
         rows.add(row.cells());
+        lastRowStart = start;
         start = end;
         seq++;
     }

@@ -1,51 +1,115 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Iterator;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
 import tools.jackson.core.JacksonException;
 
-/** The settlement feed of the gateway protocol that the simulator speaks. */
-public record HttpSettlements(HttpGateway.Endpoint endpoint, String key) implements Settlements {
+/**
+ * The settlement feed of the gateway protocol that the simulator speaks.
+ *
+ * @param parser cuts a large page into rows, so that it holds up no reactor
+ * @param reactor the endpoint's, to which the parser hands back
+ */
+public record HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executor parser, Executor reactor)
+        implements Settlements {
     private static final long TIMEOUT_MS = 30_000;
     private static final long OPERATION_TIMEOUT_MS = 4000;
 
-    @Override
-    public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        fetch(afterSeq, limit, failed, csv -> cut(new FeedPage(csv, afterSeq, limit), then, failed));
+    /** About 500 rows. */
+    private static final int LARGE_PAGE_BYTES = 1 << 16;
+
+    /** It does all its work where the endpoint answers. */
+    public HttpSettlements(HttpGateway.Endpoint endpoint, String key) {
+        this(endpoint, key, Runnable::run, Runnable::run);
     }
 
-    private void cut(FeedPage page, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        long unsure = page.cut();
-        if (unsure == 0) {
-            then.accept(page);
-            return;
-        }
-        Consumer<String> interrupted = why -> {
-            if (page.interrupt(why)) {
-                then.accept(page);
-            } else {
-                failed.accept(why);
-            }
-        };
-        fetch(unsure - 1, 1, interrupted, alone -> {
+    @Override
+    public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        fetch(
+                afterSeq,
+                limit,
+                failed,
+                csv -> cut(() -> new FeedPage(csv, afterSeq, limit), csv.length > LARGE_PAGE_BYTES, then, failed));
+    }
+
+    private void cut(Supplier<FeedPage> uncut, boolean isLarge, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        Executor here = Runnable::run;
+        (isLarge ? parser : here).execute(() -> {
+            FeedPage page = uncut.get();
+            long unsure = page.cut();
+            (isLarge ? reactor : here).execute(() -> {
+                if (unsure == 0) {
+                    confirmEnd(page, then, failed);
+                } else {
+                    askAlone(page, unsure, () -> cut(() -> page, isLarge, then, failed), then, failed);
+                }
+            });
+        });
+    }
+
+    private void askAlone(
+            FeedPage page, long seq, Runnable cutOn, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        Consumer<String> interrupted = why -> interrupt(page, why, then, failed);
+        fetch(seq - 1, 1, interrupted, alone -> {
             if (page.cutAs(alone)) {
-                fetch(unsure, 1, interrupted, next -> {
+                fetch(seq, 1, interrupted, next -> {
                     page.requireNext(next);
                     then.accept(page);
                 });
             } else {
-                cut(page, then, failed);
+                cutOn.run();
             }
         });
     }
 
+    private void confirmEnd(FeedPage page, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        long last = page.unendedSeq();
+        if (last == 0) {
+            then.accept(page);
+            return;
+        }
+        fetch(last - 1, 1, why -> interrupt(page, why, then, failed), alone -> {
+            if (page.endsWhole(alone)) {
+                then.accept(page);
+            } else {
+                interrupt(page, "row " + last + " is cut short", then, failed);
+            }
+        });
+    }
+
+    private static void interrupt(FeedPage page, String why, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        if (page.interrupt(why)) {
+            then.accept(page);
+        } else {
+            failed.accept(why);
+        }
+    }
+
+    /** A page that broke off between two rows would pass for the feed's end. So if it may have, the longer of two counts. */
     private void fetch(long afterSeq, int limit, Consumer<String> failed, Consumer<byte[]> then) {
-        endpoint.send(get("/v1/settlements?after=" + afterSeq + "&limit=" + limit), TIMEOUT_MS, response -> {
+        Request request = get("/v1/settlements?after=" + afterSeq + "&limit=" + limit);
+        send(request, failed, first -> {
+            if (first.mayBeCut()) {
+                send(
+                        request,
+                        failed,
+                        second -> then.accept((second.body().length > first.body().length ? second : first).body()));
+            } else {
+                then.accept(first.body());
+            }
+        });
+    }
+
+    private void send(Request request, Consumer<String> failed, Consumer<Response> then) {
+        endpoint.send(request, TIMEOUT_MS, response -> {
             if (response.status() == 200) {
-                then.accept(response.body());
+                then.accept(response);
             } else {
                 failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
             }

@@ -37,7 +37,7 @@ public interface Settlements {
 
     /**
      * Reads the rows after a position; fewer than the limit means the end. It answers once, later, on the reactor, with
-     * the rows or with why there are none. The rows are parsed as they are taken, on any thread, which may throw {@link MalformedException}
+     * the rows or with why there are none. The rows can be taken on any thread, which may throw {@link MalformedException}
      * or {@link Unfinished}.
      */
     void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed);

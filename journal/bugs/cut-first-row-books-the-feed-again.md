@@ -1,0 +1,20 @@
+# cut-first-row-books-the-feed-again
+
+**Found by** a model-run test of the gateway's feed. The fix of [answer-ended-by-close-is-lost](answer-ended-by-close-is-lost.md) had opened the way.
+
+**How it showed.** An adapter's answers had no length, and one broke off inside row 1. Every shard took the feed for a new one, and again at the next whole answer. 20 sales of 1,000 gave 40 `duplicate` breaks, and clearing read 60,000.
+A chargeback that was cut in the last row of a full page became an `unknown_row`. In a unit test, a cut in a last column of amounts gave a smaller amount, and one in `created_at` or between two rows passed for the feed's end.
+
+**Cause.** A page's last row was taken to end where the page did. And one reading of row 1 was enough to name a new feed, which is meant for a simulator that has started empty.
+
+**Fix.** Each of three rules stops the first case. None changes where a row is taken to end.
+
+- A page that only the connection's close has ended is read twice, and the longer counts.
+- A last row that no line break ends is asked for alone, since a proxy can give a cut answer a length. If it goes on there, the page ends before it, and isn't the feed's end.
+- Another first row counts only when two reads in a row give it.
+
+**What stays.** A page that is cut in its header or between two rows is valid CSV. If a proxy gives it a length, or both reads are cut, it passes for the feed's end until the next poll. No row is lost or misread by that.
+
+**Cost.** An adapter that gives no length serves each page twice. One whose pages end without a line break gets one more small request for each that has rows. A new reader of the feed asks for row 1 twice.
+
+**Test.** `FeedReadingTest.anAnswerThatBreaksOffGivesNoWrongRowAndNoEnd` cuts at every byte. `FeedReaderTest.aMarkThatOnlyOneReadGivesNamesNoFeed`.
