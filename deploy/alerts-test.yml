@@ -20,6 +20,7 @@ tests:
       - {series: 'tpay_pending_operation_age_seconds{kind="payout"}', values: '90000+0x200'}
       - {series: 'tpay_authorizations_total{result="succeeded"}', values: '0+540x200'}
       - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
+      - {series: 'tpay_failing_undoings', values: '0+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '0+0x200'}
       - {series: 'tpay_open_breaks', values: '0+0x200'}
       - {series: 'tpay_storage_damage_total{part="log"}', values: '1+0x200'}
@@ -54,6 +55,7 @@ tests:
       - {series: 'tpay_pending_operation_age_seconds{kind="payout"}', values: '90000+0x200'}
       - {series: 'tpay_authorizations_total{result="succeeded"}', values: '0+1x200'}
       - {series: 'tpay_authorizations_total{result="declined"}', values: '0+60x200'}
+      - {series: 'tpay_failing_undoings', values: '1+0x200'}
       - {series: 'tpay_outbox_lag_seconds', values: '30+0x200'}
       - {series: 'tpay_open_breaks', values: '3+0x200'}
       - {series: 'tpay_storage_damage_total{part="log"}', values: '0+0x80 1+0x120'}
@@ -68,7 +70,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 22
+          - value: 23
   - name: a counter whose first sample is above zero raises its alert
     interval: 1m
     input_series:

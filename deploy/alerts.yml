@@ -101,6 +101,15 @@ groups:
           summary: 'The gateway declines over 80% of authorizations'
           runbook: docs/runbook.md#authorizationsdeclined
 
+      - alert: UndoingFails
+        expr: 'sum(tpay_failing_undoings) > 0'
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'The gateway keeps declining {{ $value }} voids or reversals, so shoppers wait for their money'
+          runbook: docs/runbook.md#undoingfails
+
       - alert: OutcomeUnknownTooLong
         expr: 'max(tpay_unknown_outcome_age_seconds) > 120'
         for: 1m

@@ -63,6 +63,7 @@ public final class GatewayScheduler {
     private boolean reportDue;
     private long safeWindowMs;
     private int open;
+    private int failingUndoings;
     private long authorized;
     private long declined;
 
@@ -116,6 +117,7 @@ public final class GatewayScheduler {
     private void measure(Readings readings) {
         long wallMs = loop.wallMs();
         readings.add(Metric.OPEN_GATEWAY_CALLS, open);
+        readings.add(Metric.FAILING_UNDOINGS, failingUndoings);
         List<InFlightCall> inDoubt =
                 unknown.stream().filter(each -> !each.isPending()).toList();
         readings.add(Metric.UNKNOWN_OUTCOMES, inDoubt.size());
@@ -191,9 +193,7 @@ public final class GatewayScheduler {
     }
 
     private static Priority priorityOf(InFlightCall inFlightCall) {
-        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS
-                ? Priority.POLL
-                : inFlightCall.priority();
+        return isFailingUndoing(inFlightCall) ? Priority.POLL : inFlightCall.priority();
     }
 
     private void send(InFlightCall inFlightCall) {
@@ -340,6 +340,7 @@ public final class GatewayScheduler {
 
     void opened(InFlightCall inFlightCall) {
         open++;
+        failingUndoings += isFailingUndoing(inFlightCall) ? 1 : 0;
         counts().opened(serviceOf(inFlightCall));
         if (inFlightCall.isPending() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
@@ -350,6 +351,10 @@ public final class GatewayScheduler {
     private static boolean isRepeatedUndoing(InFlightCall inFlightCall) {
         return (inFlightCall.kind == OperationRef.Kind.VOID || inFlightCall.kind == OperationRef.Kind.REVERSAL)
                 && inFlightCall.ref().attempt() > 1;
+    }
+
+    private static boolean isFailingUndoing(InFlightCall inFlightCall) {
+        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS;
     }
 
     void becameUnknown(InFlightCall inFlightCall) {
@@ -363,6 +368,7 @@ public final class GatewayScheduler {
 
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
+        failingUndoings -= isFailingUndoing(inFlightCall) ? 1 : 0;
         counts().closed(serviceOf(inFlightCall), inFlightCall.state, settled);
         if (wasUnknown) {
             unknown.remove(inFlightCall);
