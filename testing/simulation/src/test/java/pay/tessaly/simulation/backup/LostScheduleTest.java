@@ -197,7 +197,10 @@ class LostScheduleTest {
         long backedUpMs = shop.world.time().nowMs();
         shop.sell("second", "d");
         shop.world.time().passMs(300_000);
-        shop.restoreAndPromote();
+        shop.restore();
+        // A leader searches up to when it first saw the promotion, so the leaders are spread before that.
+        shop.world.time().passMs(30_000);
+        shop.steps.promote();
         int times = (int) (shop.world.time().nowMs() - backedUpMs) / 1000;
         Map<String, List<String>> bySeller = new TreeMap<>();
         Map<Integer, List<String>> byShard = new TreeMap<>();
