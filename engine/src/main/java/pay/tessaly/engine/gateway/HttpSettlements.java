@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -120,19 +121,20 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executo
     public void readReference(String operation, Consumer<String> then, Runnable failed) {
         endpoint.send(get(HttpGateway.pathOf(operation)), OPERATION_TIMEOUT_MS, response -> {
             switch (response.status()) {
-                case 200, 202 -> then.accept(referenceIn(response.body(), operation));
+                case 200, 202 -> referenceIn(response.body(), operation).ifPresentOrElse(then, failed);
                 case 400, 404, 422 -> then.accept("");
                 default -> failed.run();
             }
         });
     }
 
-    private static String referenceIn(byte[] body, String operation) {
+    /** Another operation, or a body that can't be read, says nothing of this one. */
+    private static Optional<String> referenceIn(byte[] body, String operation) {
         try {
             GatewayOperation found = HttpAnswers.operation(body);
-            return found.id().equals(operation) ? found.reference() : "";
+            return found.id().equals(operation) ? Optional.of(found.reference()) : Optional.empty();
         } catch (JacksonException | MalformedException _) {
-            return "";
+            return Optional.empty();
         }
     }
 

@@ -62,6 +62,16 @@ class BareFailureRowTest extends DoubtWorld {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"", ", \"status\": \"succeeded\", \"amount\": 5, \"currency\": \"USD\"}"})
+    void isReadAgainAfterAnAnswerThatIsCutOrAnotherOperations(String rest) {
+        listFailure(json(200, "{\"id\": \"other\", \"type\": \"capture\", \"reference\": \"r\"" + rest), 5000);
+
+        assertThat(causes()).isEmpty();
+        assertThat(world.client().get("/v1/late-facts").findValuesAsString("gateway_operation"))
+                .containsExactly(capture[1]);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {200, 404, 500})
     void stopsNoFeedIfThatCannotBeRead(int status) {
         listFailure(json(status, "{}"), 1_000_000);
