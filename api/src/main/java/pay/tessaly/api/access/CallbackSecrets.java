@@ -109,7 +109,8 @@ public final class CallbackSecrets {
         Function<Placement, Map<String, String>> rotated = placement -> {
             String previous =
                     untilMs == wallMs ? NONE : previous(settingIn(placement).split(" "), secret, wallMs);
-            return Map.of(SETTING, seal.close(secret) + ' ' + previous + ' ' + untilMs);
+            return Map.of(
+                    SETTING, seal.close(secret) + ' ' + previous + ' ' + (previous.equals(NONE) ? wallMs : untilMs));
         };
         new DirectoryWrites(exchange).revise(SETTING, rotated, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());

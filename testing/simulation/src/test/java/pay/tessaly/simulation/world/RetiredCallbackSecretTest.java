@@ -3,6 +3,7 @@ package pay.tessaly.simulation.world;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +63,16 @@ class RetiredCallbackSecretTest {
         rotate(3600);
         time.passMs(1000);
         assertThat(callBack("n0", RETIRED)).isEqualTo(401);
+    }
+
+    @Test
+    void isNotSaidToWorkOnWhenItIsGone() {
+        rotate(0);
+
+        Reply repeated = world.client().await("PUT", "/v1/gateway/webhook-secret", rotation(3600));
+
+        assertThat(Instant.parse(repeated.text("previous_valid_until")))
+                .isBefore(Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + 5000));
     }
 
     @Test
