@@ -116,14 +116,12 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
             bodyBytes = 0;
             keepAlive = HttpUtil.isKeepAlive(head);
             call.status = head.status().code();
-            if (call.status == 200 && !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head)) {
+            boolean endsWithClose = !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head);
+            if (call.status == 200 && endsWithClose) {
                 head.headers().set(Response.ENDED_BY_CLOSE, "true");
             }
             call.headers = new Http1HeadersView(head.headers());
-            if (purpose == Purpose.NOTICES
-                    && keepAlive
-                    && !HttpUtil.isContentLengthSet(head)
-                    && !HttpUtil.isTransferEncodingChunked(head)) {
+            if (purpose == Purpose.NOTICES && keepAlive && endsWithClose) {
                 deadlineNs = Math.min(deadlineNs, System.nanoTime() + ENDLESS_BODY_NS);
             }
         }
