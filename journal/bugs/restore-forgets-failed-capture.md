@@ -12,5 +12,8 @@
 
 **With an adapter that serves no failure rows,** `recover` also booked a lost refund or payout from its row, although it had failed since. Each such row is now searched for before the resume: `LostFailuresTest.oneThatNobodySendsAgainCostsItsSellerNothing`.
 
-**It is open** with such an adapter for a capture, refund or payout that had succeeded in the backup. Nothing points at it, and no time bounds a failure, so a restore would have to read every operation in the history by its id, before it could pay any seller.
-At the 256 searches that a leader keeps in flight, and 100 ms each, that is over four days for a billion of them on one shard. It wasn't built. `LostFailuresTest.andWithoutOne` is expected to fail.
+**It is open** with such an adapter for a capture, refund or payout that had succeeded in the backup, and no cheap fix exists. Take two histories that differ only in whether one such operation failed after the backup.
+They have the same backup and the same feed, the callback was taken by the lost cluster, and the gateway lists nothing. Only a read of that very operation tells them apart (`LostFailuresTest.forThenOnlyThatOperationsOwnRecordShowsIt`).
+No time bounds a failure, so this holds for each operation, and a restore that is always right must read every one in the history before it pays its seller.
+
+At the 256 searches that a leader keeps in flight, and 100 ms each, that is over four days for a billion of them on one shard. So a fix is possible for a short history only, and none was built. `LostFailuresTest.andWithoutOne` is expected to fail.

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
@@ -102,6 +103,21 @@ class LostFailuresTest {
     @ExpectedToFail(value = "restore-forgets-failed-capture", withExceptions = AssertionError.class)
     void andWithoutOne() {
         assertThat(payableAfterLostCaptureFailure(false)).isZero();
+    }
+
+    @Test
+    void forThenOnlyThatOperationsOwnRecordShowsIt() {
+        sell(false);
+        String feed = shop.world.gateway().settlements();
+        List<OperationRecord> before = shop.world.gateway().operations();
+        String failed = shop.made(OperationType.CAPTURE).getFirst().id();
+        shop.failLate(OperationType.CAPTURE);
+
+        assertThat(shop.world.gateway().settlements()).isEqualTo(feed);
+        assertThat(shop.world.gateway().operations())
+                .filteredOn(each -> !before.contains(each))
+                .map(OperationRecord::id)
+                .containsExactly(failed);
     }
 
     private long payableAfterLostCaptureFailure(boolean hasFailureRows) {
