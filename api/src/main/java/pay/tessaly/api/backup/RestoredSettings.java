@@ -24,7 +24,9 @@ public final class RestoredSettings {
         Map<String, String> settings = new TreeMap<>(ApiKey.suspendAll(old.settings()));
         settings.putAll(CallbackSecrets.DISTRUSTED);
         settings.putAll(WebhookSuspension.ofAll(old));
-        settings.put(RecoveryStage.SETTING, Long.toString(backup.takenAtMs()));
+        // A cluster that hadn't resumed may know no more than its own backup did.
+        long knownUpToMs = RecoveryStage.of(old).hasResumed() ? backup.takenAtMs() : RecoveryStage.backupAtMs(old);
+        settings.put(RecoveryStage.SETTING, Long.toString(knownUpToMs));
         for (Intake kind : Intake.values()) {
             settings.put(kind.setting(), pause(!lifted(old, kind).isEmpty()));
         }

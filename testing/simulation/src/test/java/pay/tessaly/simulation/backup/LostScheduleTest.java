@@ -127,6 +127,27 @@ class LostScheduleTest {
         assertThat(shop.payable("s399")).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norFromABackupOfAClusterThatHadNotResumed(boolean isPromoted) {
+        shop.sell("first", "a");
+        schedule(60);
+        shop.backUp();
+        shop.world.gateway().setWeather(SLOWER_BANK);
+        shop.world.time().passMs(190_000);
+        shop.restore();
+        if (isPromoted) {
+            shop.steps.promote();
+        }
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.world.time().passMs(70_000);
+
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+        assertThat(shop.payable("a")).isZero();
+    }
+
     private static String[] sellers(int from) {
         return IntStream.range(from, from + 50).mapToObj(each -> "s" + each).toArray(String[]::new);
     }
