@@ -6,7 +6,7 @@
 
 **Cause.** The check read on after a short page, and never asked why it had been short.
 
-**Fix.** It reads the rows that it has seen again in one page, which must hold them all. The manual names the page's size. A cap above the number of rows in the sandbox's feed still can't show.
+**Fix.** It reads the rows that it has seen again in one page, which must hold them all. The manual names the page's size. A cap above the number of rows in the sandbox's feed [still can't show](capped-feed-passes-on-a-short-account.md).
 
 **Cost.** One more read.
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.GatewayServer;
 import pay.tessaly.gatewaysimulator.model.Schedule;
@@ -167,9 +168,19 @@ class CarelessAdapterTest {
 
     @Test
     void aPageMustBeFullUnlessItEndsTheFeed() {
+        expectToNoticePagesOf(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "capped-feed-passes-on-a-short-account", withExceptions = AssertionError.class)
+    void alsoWhileTheFeedIsShorterThanThat() {
+        expectToNoticePagesOf(400);
+    }
+
+    private void expectToNoticePagesOf(int rows) {
         Adapter capped = adapter(
                 request -> request.method().equals("GET")
-                        ? Request.get(request.target().replace("limit=10000", "limit=2"), request.headers())
+                        ? Request.get(request.target().replace("limit=10000", "limit=" + rows), request.headers())
                         : request,
                 answer -> answer);
 

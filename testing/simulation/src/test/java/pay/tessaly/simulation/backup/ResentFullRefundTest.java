@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -89,6 +90,20 @@ class ResentFullRefundTest {
 
         assertThat(refundAll().text("status")).isEqualTo("failed");
         assertThat(refunded()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "resent-full-refund-with-failed-part-is-refused", withExceptions = AssertionError.class)
+    void oneWhosePartFailedLateComesBackToo() {
+        shop.backUp();
+        shop.sell("c", "a", "b");
+        refundAll();
+        shop.failLate(OperationType.REFUND);
+        shop.restoreAndPromote();
+        shop.order("c", "", "a", "b");
+        shop.steps.await("can_resume");
+
+        assertThat(refundAll().text("code")).isNotEqualTo("id_reused");
     }
 
     private Reply refundAll() {
