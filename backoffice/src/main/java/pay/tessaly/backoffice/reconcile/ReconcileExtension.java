@@ -70,6 +70,7 @@ public record ReconcileExtension(
     /** The child gets all of the progress, and each side then drops the rows and records that aren't its own. */
     @Override
     public void handOver(HashSlice given, Encoder out) {
+        state.announceGiven(given);
         state.breaks().handOver(given, out);
         out.bytes(state.progress().rest());
     }

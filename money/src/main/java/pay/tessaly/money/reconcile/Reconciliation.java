@@ -14,6 +14,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
@@ -83,7 +84,9 @@ public final class Reconciliation implements Encodable {
             case ReconcileCommand.Told(int count) -> {
                 if (failures.mayAwaitSagas()) {
                     int from = Math.max(factsTold(), count - ReconcileCommand.Told.FACTS_AT_ONCE);
-                    announceWaiting(lateFacts(from, Math.max(0, count - from)), nowMs);
+                    lateFacts(from, Math.max(0, count - from)).stream()
+                            .filter(fact -> books.ownership().owns(fact.booked().subject()))
+                            .forEach(fact -> announceIfWaiting(fact, nowMs));
                 }
                 archive.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
@@ -292,14 +295,20 @@ public final class Reconciliation implements Encodable {
         }
     }
 
-    /** Gives their events to the failures among these that have waited for one. A child of a split doesn't know that they wait. */
-    private void announceWaiting(List<LateFact> facts, long nowMs) {
-        for (LateFact fact : facts) {
-            String key = LateFact.key(fact.booked(), 0, books.level());
-            Archive.Item latest = fact.isSilent() ? archive.find(key) : null;
-            if (latest != null && LateFact.read(latest.value()).isSilent() && failures.deservesEvent(fact)) {
-                announce(key, fact, failures.sellerOf(fact), nowMs);
-            }
+    /** At a split, in the parent. The child wouldn't know that these wait. */
+    public void announceGiven(HashSlice given) {
+        if (keepsDeclines() && failures.mayAwaitSagas()) {
+            lateFacts(factsTold(), Integer.MAX_VALUE).stream()
+                    .filter(fact -> given.contains(fact.booked().subject()))
+                    .forEach(fact -> announceIfWaiting(fact, fact.bookedAtMs()));
+        }
+    }
+
+    private void announceIfWaiting(LateFact fact, long nowMs) {
+        String key = LateFact.key(fact.booked(), 0, books.level());
+        Archive.Item latest = fact.isSilent() ? archive.find(key) : null;
+        if (latest != null && LateFact.read(latest.value()).isSilent() && failures.deservesEvent(fact)) {
+            announce(key, fact, failures.sellerOf(fact), nowMs);
         }
     }
 

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -16,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The events of late facts from after the backup, which the restored cluster books again. */
 class RestoredEventsTest {
+    private static final int SPLIT_SALES = 8;
+
     @Test
     void thoseOfRelease03KeepTheirIds() {
         Shop shop = new Shop(FeatureLevel.V0_3);
@@ -83,6 +86,41 @@ class RestoredEventsTest {
         assertThat(story(shop))
                 .map(each -> each.split(" ", -1)[0])
                 .containsExactly("checkout.completed", "refund.returned");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSplitBeforeTheResumeLeavesEachOneEvent(boolean areSentAgain) {
+        List<String> types = typesAfterSplit(areSentAgain);
+
+        assertThat(types).filteredOn("capture.failed"::equals).hasSize(SPLIT_SALES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "restored-refund-returns-before-it-succeeds", withExceptions = AssertionError.class)
+    void whichComesAfterItsSale() {
+        assertThat(typesAfterSplit(true).getFirst()).isEqualTo("checkout.completed");
+    }
+
+    private static List<String> typesAfterSplit(boolean areSentAgain) {
+        Shop shop = new Shop();
+        shop.backUp();
+        for (int sale = 0; sale < SPLIT_SALES; sale++) {
+            shop.sell("c" + sale, "a");
+            shop.failLate(OperationType.CAPTURE);
+        }
+        shop.restoreAndPromote();
+        shop.world.time().passMs(20_000);
+        shop.call("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
+        shop.world.time().passMs(20_000);
+        assertThat(shop.world.placement().orElseThrow().shards(ShardKinds.CHECKOUT))
+                .hasSize(2);
+        for (int sale = 0; areSentAgain && sale < SPLIT_SALES; sale++) {
+            shop.order("c" + sale, "", "a");
+        }
+        shop.steps.resume("{}");
+        shop.world.time().passMs(20_000);
+        return story(shop).stream().map(each -> each.split(" ", -1)[0]).toList();
     }
 
     private static List<String> lose(Shop shop, OperationType failed, boolean isSaleInBackup) {
