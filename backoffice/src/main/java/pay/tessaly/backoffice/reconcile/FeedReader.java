@@ -87,6 +87,7 @@ final class FeedReader {
     private final TreeSet<Long> wantedPages = new TreeSet<>();
 
     private @Nullable String feed;
+    private @Nullable String lastMark;
     private long identifiedMs;
     private long identifyDueMs = Long.MIN_VALUE;
     private int pagesAhead = 1;
@@ -168,28 +169,26 @@ final class FeedReader {
             return;
         }
         identifyDueMs = Long.MAX_VALUE;
-        readMark(nowMs, null);
+        readMark(nowMs, false);
     }
 
-    /**
-     * Another mark has every shard book the feed from row 1, so it counts only when two reads in a row give it.
-     *
-     * @param unconfirmed what the read just before gave, if this one is its check
-     */
-    private void readMark(long nowMs, @Nullable String unconfirmed) {
+    /** Another mark has every shard book the feed from row 1, so it counts only when two answers in a row give it. */
+    private void readMark(long nowMs, boolean isCheck) {
         Consumer<String> failed = why -> identifyDueMs = onFailure(why);
         settlements.read(
                 0,
                 1,
                 rows -> parse(failed, () -> {
                     String first = rows.hasNext() ? rows.next().mark() : "";
+                    boolean isRepeated = first.equals(lastMark);
+                    lastMark = first;
                     if (!first.equals(feed)) {
-                        if (unconfirmed == null) {
-                            readMark(nowMs, first);
-                            return;
-                        }
-                        if (!first.equals(unconfirmed)) {
-                            failed.accept("row 1 differs from one read to the next");
+                        if (!isRepeated) {
+                            if (isCheck) {
+                                failed.accept("row 1 differs from one read to the next");
+                            } else {
+                                readMark(nowMs, true);
+                            }
                             return;
                         }
                         forgetPages();

@@ -44,6 +44,9 @@ class FeedReaderTest {
 
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
 
+    private boolean limitsRowOne;
+    private long rowOneReadMs = -1;
+
     private static Iterator<Settlements.Row> row(long seq) {
         return List.of(new Settlements.Row(seq, new Movement("op", Movement.Type.CAPTURE, "USD", 1, ""), ""))
                 .iterator();
@@ -70,6 +73,11 @@ class FeedReaderTest {
         MessageBatcher messageBatcher = new MessageBatcher(loop, view, (_, _) -> {});
         Settlements feed = (afterSeq, limit, then, failed) -> {
             if (afterSeq == 0 && limit == 1) {
+                if (limitsRowOne && rowOneReadMs == loop.nowMs) {
+                    failed.accept("status 429");
+                    return;
+                }
+                rowOneReadMs = loop.nowMs;
                 then.accept(List.of(first.get()).iterator());
             } else {
                 pages.read(afterSeq, limit, then, failed);
@@ -131,6 +139,17 @@ class FeedReaderTest {
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
+    }
+
+    @Test
+    void aFeedThatAllowsNoBurstIsNamed() {
+        limitsRowOne = true;
+        FeedReader reader = readerOf((_, _, _, failed) -> unanswered.add(failed));
+
+        reader.slice(0, 0);
+        loop.nowMs += 1000;
+
+        assertThat(reader.slice(0, 0).feed()).isEqualTo("op");
     }
 
     /** A shard that is given another mark books the feed again. */

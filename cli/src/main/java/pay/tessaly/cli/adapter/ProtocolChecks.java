@@ -203,14 +203,14 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
 
     /** Read as a node reads it. */
     private List<Settlements.Row> page(long afterSeq, int limit) {
+        Settlements feed = new HttpSettlements(adapter.endpoint(), adapter.key());
         return Adapter.eventually("a page of the settlement feed", () -> {
             CompletableFuture<Optional<Iterator<Settlements.Row>>> answer = new CompletableFuture<>();
-            new HttpSettlements(adapter.endpoint(), adapter.key())
-                    .read(
-                            afterSeq,
-                            limit,
-                            page -> answer.complete(Optional.of(page)),
-                            _ -> answer.complete(Optional.empty()));
+            feed.read(
+                    afterSeq,
+                    limit,
+                    page -> answer.complete(Optional.of(page)),
+                    _ -> answer.complete(Optional.empty()));
             return answer.join().flatMap(ProtocolChecks::allOf);
         });
     }

@@ -209,17 +209,22 @@ final class FeedPage implements Iterator<Row> {
         }
     }
 
-    /** The seq of the last row, if no line break ends it, so that the page may have broken off inside it. Otherwise 0. */
+    /** The seq of the last row, if the page may have broken off in a cell of it that counts. Otherwise 0. */
     long unendedSeq() {
-        return fault.isEmpty() && !rows.isEmpty() && !FeedRecord.isLineBreak(text.charAt(text.length() - 1))
-                ? seq - 1
-                : 0;
+        if (!fault.isEmpty() || rows.isEmpty() || FeedRecord.isLineBreak(text.charAt(text.length() - 1))) {
+            return 0;
+        }
+        return rows.getLast().size() == columns && columns > COLUMNS.size() ? 0 : seq - 1;
+    }
+
+    String lastRow() {
+        return text.substring(lastRowStart);
     }
 
     /** Takes the page of that row alone. Neither may end where the other goes on with the row. */
     boolean endsWhole(byte[] csv) {
         FeedPage alone = new FeedPage(csv, seq - 2, 1);
-        String row = text.substring(lastRowStart);
+        String row = lastRow();
         String again = alone.textUpTo(alone.text.length());
         if (again.startsWith(row)) {
             return again.length() == row.length() || FeedRecord.isLineBreak(again.charAt(row.length()));

@@ -1,7 +1,9 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,18 +14,40 @@ import pay.tessaly.http.Response;
 import tools.jackson.core.JacksonException;
 
 /**
- * The settlement feed of the gateway protocol that the simulator speaks.
- *
- * @param parser cuts a large page into rows, so that it holds up no reactor
- * @param reactor the endpoint's, to which the parser hands back
+ * The settlement feed of the gateway protocol that the simulator speaks. An answer that may have broken off needs a second one.
+ * A rate limit may refuse that every time, so the first is kept, and the next read's answer can serve as the second.
  */
-public record HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executor parser, Executor reactor)
-        implements Settlements {
+public final class HttpSettlements implements Settlements {
     private static final long TIMEOUT_MS = 30_000;
     private static final long OPERATION_TIMEOUT_MS = 4000;
 
     /** About 500 rows. */
     private static final int LARGE_PAGE_BYTES = 1 << 16;
+
+    /** More than the reads that a node has under way. */
+    private static final int MAX_KEPT = 16;
+
+    private final HttpGateway.Endpoint endpoint;
+    private final String key;
+    private final Executor parser;
+    private final Executor reactor;
+
+    /** By their request's target. */
+    private final SequencedMap<String, byte[]> unpairedPages = new LinkedHashMap<>();
+
+    /** By their seq. */
+    private final SequencedMap<Long, String> unendedRows = new LinkedHashMap<>();
+
+    /**
+     * @param parser cuts a large page into rows, so that it holds up no reactor
+     * @param reactor the endpoint's, to which the parser hands back
+     */
+    public HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executor parser, Executor reactor) {
+        this.endpoint = endpoint;
+        this.key = key;
+        this.parser = parser;
+        this.reactor = reactor;
+    }
 
     /** It does all its work where the endpoint answers. */
     public HttpSettlements(HttpGateway.Endpoint endpoint, String key) {
@@ -71,17 +95,29 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executo
 
     private void confirmEnd(FeedPage page, Consumer<Iterator<Row>> then, Consumer<String> failed) {
         long last = page.unendedSeq();
-        if (last == 0) {
+        if (last == 0 || page.lastRow().equals(unendedRows.get(last))) {
             then.accept(page);
             return;
         }
-        fetch(last - 1, 1, why -> interrupt(page, why, then, failed), alone -> {
+        Consumer<String> unanswered = why -> {
+            keep(unendedRows, last, page.lastRow());
+            interrupt(page, why, then, failed);
+        };
+        fetch(last - 1, 1, unanswered, alone -> {
             if (page.endsWhole(alone)) {
+                keep(unendedRows, last, page.lastRow());
                 then.accept(page);
             } else {
                 interrupt(page, "row " + last + " is cut short", then, failed);
             }
         });
+    }
+
+    private static <K, V> void keep(SequencedMap<K, V> kept, K key, V value) {
+        kept.putLast(key, value);
+        if (kept.size() > MAX_KEPT) {
+            kept.pollFirstEntry();
+        }
     }
 
     private static void interrupt(FeedPage page, String why, Consumer<Iterator<Row>> then, Consumer<String> failed) {
@@ -95,16 +131,25 @@ public record HttpSettlements(HttpGateway.Endpoint endpoint, String key, Executo
     /** A page that broke off between two rows would pass for the feed's end. So if it may have, the longer of two counts. */
     private void fetch(long afterSeq, int limit, Consumer<String> failed, Consumer<byte[]> then) {
         Request request = get("/v1/settlements?after=" + afterSeq + "&limit=" + limit);
-        send(request, failed, first -> {
-            if (first.mayBeCut()) {
-                send(
-                        request,
-                        failed,
-                        second -> then.accept((second.body().length > first.body().length ? second : first).body()));
+        send(request, failed, answer -> {
+            byte[] body = answer.body();
+            byte[] earlier = unpairedPages.remove(request.target());
+            if (!answer.mayBeCut()) {
+                then.accept(body);
+            } else if (earlier != null) {
+                then.accept(longer(earlier, body));
             } else {
-                then.accept(first.body());
+                Consumer<String> unanswered = why -> {
+                    keep(unpairedPages, request.target(), body);
+                    failed.accept(why);
+                };
+                send(request, unanswered, second -> then.accept(longer(body, second.body())));
             }
         });
+    }
+
+    private static byte[] longer(byte[] first, byte[] second) {
+        return first.length > second.length ? first : second;
     }
 
     private void send(Request request, Consumer<String> failed, Consumer<Response> then) {

@@ -31,9 +31,9 @@ import pay.tessaly.money.saga.OperationRef;
 
 /** What is taken from the gateway's own records, and what is refused. */
 class FeedReadingTest {
-    private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
+    static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
 
-    private static HttpGateway.Endpoint answering(String body) {
+    static HttpGateway.Endpoint answering(String body) {
         return (_, _, then) -> then.accept(new Response(200, Headers.NONE, body.getBytes(UTF_8)));
     }
 
@@ -260,14 +260,14 @@ class FeedReadingTest {
     }
 
     /** From an adapter that has these rows. */
-    private static List<Settlements.Row> read(String header, List<String> rows, int afterSeq, int limit) {
+    static List<Settlements.Row> read(String header, List<String> rows, int afterSeq, int limit) {
         List<Settlements.Row> read = new ArrayList<>();
         new HttpSettlements(adapter(header, rows), "key")
                 .read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
         return read;
     }
 
-    private static HttpGateway.Endpoint adapter(String header, List<String> rows) {
+    static HttpGateway.Endpoint adapter(String header, List<String> rows) {
         return (request, timeoutMs, then) -> {
             String[] asked = request.target().split("\\D+", -1);
             int after = Integer.parseInt(asked[asked.length - 2]);
@@ -451,78 +451,6 @@ class FeedReadingTest {
         assertThat(rowsOf("1,a,fee,,,USD,5,t\n2,b,fee,,,USD,6,t\n", 1))
                 .map(row -> row.movement().net())
                 .containsExactly(-5L, -6L);
-    }
-
-    /** Each of the read's answers is cut in turn, at each byte. Only a length shows a cut at the end of a line. */
-    @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void anAnswerThatBreaksOffGivesNoWrongRowAndNoEnd(boolean isEndedByClose, boolean isAmountLast) {
-        String header = isAmountLast ? HEADER.replace(",created_at", "") : HEADER;
-        List<String> rows = IntStream.rangeClosed(1, 3)
-                .mapToObj(seq -> "%d,op%d,fee,,,USD,2599%s\n".formatted(seq, seq, isAmountLast ? "" : ",today"))
-                .toList();
-        for (int limit = 1; limit <= 4; limit++) {
-            List<Settlements.Row> whole = read(header, rows, 0, limit);
-            int length = (header + String.join("", rows)).length();
-            for (int cut = 0; cut < 2 * length; cut++) {
-                int keptBytes = cut / 2;
-                int[] wholeAnswers = {cut % 2};
-                HttpGateway.Endpoint feed =
-                        (request, timeoutMs, then) -> adapter(header, rows).send(request, timeoutMs, answer -> {
-                            String body = answer.bodyText();
-                            boolean isInRow = keptBytes > header.length()
-                                    && keptBytes < body.length()
-                                    && !body.substring(keptBytes - 1, keptBytes + 1)
-                                            .contains("\n");
-                            if (wholeAnswers[0]-- == 0 && (isEndedByClose || isInRow)) {
-                                body = body.substring(0, Math.min(keptBytes, body.length()));
-                            }
-                            then.accept(new Response(
-                                    200,
-                                    isEndedByClose ? Headers.of(Response.ENDED_BY_CLOSE, "true") : Headers.NONE,
-                                    body.getBytes(UTF_8)));
-                        });
-                List<Settlements.Row> read = new ArrayList<>();
-                boolean[] hasEnded = {false};
-                try {
-                    new HttpSettlements(feed, "key")
-                            .read(
-                                    0,
-                                    limit,
-                                    page -> {
-                                        page.forEachRemaining(read::add);
-                                        hasEnded[0] = true;
-                                    },
-                                    _ -> {});
-                } catch (MalformedException | Settlements.Unfinished _) {
-                    // It is read again.
-                }
-
-                assertThat(read)
-                        .as("%d rows, cut to %d bytes", limit, keptBytes)
-                        .isEqualTo(hasEnded[0] || isEndedByClose ? whole : whole.subList(0, read.size()));
-            }
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aFeedWhosePagesEndWithoutALineBreakIsReadWhileItGrows(boolean heedsLimit) {
-        int[] asked = {0};
-        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
-            String[] numbers = request.target().split("\\D+", -1);
-            String rows = IntStream.rangeClosed(Integer.parseInt(numbers[numbers.length - 2]) + 1, 3 + asked[0]++)
-                    .limit(heedsLimit ? Integer.parseInt(numbers[numbers.length - 1]) : Integer.MAX_VALUE)
-                    .mapToObj(seq -> seq + ",op,fee,,,USD,7,t")
-                    .collect(Collectors.joining("\n"));
-            answering(HEADER + rows).send(request, timeoutMs, then);
-        };
-        List<Settlements.Row> read = new ArrayList<>();
-
-        new HttpSettlements(feed, "key").read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
-
-        assertThat(read).hasSize(3);
-        assertThat(asked[0]).isEqualTo(2);
     }
 
     /** Its last row has to vouch for the others, so it is cut twice. */
