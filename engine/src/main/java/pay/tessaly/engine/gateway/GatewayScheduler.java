@@ -16,6 +16,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -193,7 +194,9 @@ public final class GatewayScheduler {
     }
 
     private static Priority priorityOf(InFlightCall inFlightCall) {
-        return isFailingUndoing(inFlightCall) ? Priority.POLL : inFlightCall.priority();
+        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS
+                ? Priority.POLL
+                : inFlightCall.priority();
     }
 
     private void send(InFlightCall inFlightCall) {
@@ -353,8 +356,9 @@ public final class GatewayScheduler {
                 && inFlightCall.ref().attempt() > 1;
     }
 
+    /** A restored checkout skips its first void keys, so only a later attempt shows that one has failed. */
     private static boolean isFailingUndoing(InFlightCall inFlightCall) {
-        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS;
+        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > CheckoutSteps.VOID_KEYS_SKIPPED + 1;
     }
 
     void becameUnknown(InFlightCall inFlightCall) {

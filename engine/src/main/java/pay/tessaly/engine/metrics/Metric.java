@@ -15,7 +15,7 @@ public enum Metric {
     UNKNOWN_OUTCOMES(
             Type.GAUGE, "Open gateway operations that have had a timeout or an error, and aren't known to be pending."),
     UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on."),
-    FAILING_UNDOINGS(Type.GAUGE, "Open voids and reversals that have failed eight times or more."),
+    FAILING_UNDOINGS(Type.GAUGE, "Open voids and reversals that have failed at their ninth key or a later one."),
     OUTBOX_ENTRIES(Type.GAUGE, "Entries that the ledger has yet to acknowledge."),
     OUTBOX_LAG(Type.AGE, "The longest that a captured checkout has been waiting for the ledger."),
     REPLICAS(Type.GAUGE, "This node's replicas.", "state"),

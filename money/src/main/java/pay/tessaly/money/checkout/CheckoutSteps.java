@@ -23,7 +23,7 @@ public final class CheckoutSteps implements Encodable {
     private static final int STEPS_OF_A_LEG = 2;
 
     /** More than a lost cluster is likely to have spoiled. */
-    private static final int VOID_KEYS_SKIPPED = 8;
+    public static final int VOID_KEYS_SKIPPED = 8;
 
     private final String checkout;
     private final Order order;

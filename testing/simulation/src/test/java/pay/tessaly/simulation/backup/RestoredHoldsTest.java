@@ -7,12 +7,12 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 
-/** A restored cluster voids a checkout's second hold as any other does, once it may call the gateway. */
+/** How a restored cluster voids holds. */
 class RestoredHoldsTest {
     private final Shop shop = new Shop();
 
     @Test
-    void oneThatCallsBackLongAfterTheRestoreIsVoided() {
+    void aSecondOneThatCallsBackLongAfterTheRestoreIsVoided() {
         shop.backUp();
         shop.restoreAndPromote();
         shop.steps.resume("{}");
@@ -32,7 +32,7 @@ class RestoredHoldsTest {
     }
 
     @Test
-    void oneThatTheBackupWatchesForWaitsForTheResume() {
+    void aSecondOneThatTheBackupWatchesForWaitsForTheResume() {
         orderWithAHoldThatComesAfterMs(400_000);
         shop.world.time().passMs(100_000);
         shop.backUp();
@@ -45,6 +45,26 @@ class RestoredHoldsTest {
         shop.world.time().passMs(30_000);
 
         assertThat(shop.made(OperationType.VOID)).hasSize(1);
+    }
+
+    @Test
+    void aFirstVoidThatWaitsIsNotCountedAsFailing() {
+        shop.order("c", Shop.MANUAL, "a");
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.refuse("/v1/voids", 502);
+
+        assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensating");
+        shop.world.time().passMs(10_000);
+
+        assertThat(shop.world.machines())
+                .map(machine -> shop.world
+                        .client()
+                        .await(() -> machine, "GET", "/metrics", "")
+                        .body()
+                        .asString())
+                .allSatisfy(metrics -> assertThat(metrics).containsPattern("(?m)^tpay_failing_undoings 0"));
     }
 
     private void orderWithAHoldThatComesAfterMs(long delayMs) {
