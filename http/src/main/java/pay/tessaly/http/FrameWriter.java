@@ -9,6 +9,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class FrameWriter {
     private final Runnable flushTask = this::flush;
     private @Nullable ByteBuf buffer;
     private boolean flushQueued;
+    private long flushByNs = Long.MAX_VALUE;
 
     FrameWriter(Channel channel) {
         this.channel = channel;
@@ -92,8 +94,21 @@ final class FrameWriter {
                 .writeInt((int) error.code());
     }
 
+    /** If the loop stands still for longer before its next flush, the connection is closed, and nothing more is sent. */
+    void flushWithin(long ms) {
+        if (flushByNs == Long.MAX_VALUE) {
+            flushByNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ms);
+        }
+    }
+
     void flush() {
         flushQueued = false;
+        boolean isTooLate = flushByNs != Long.MAX_VALUE && System.nanoTime() > flushByNs;
+        flushByNs = Long.MAX_VALUE;
+        if (isTooLate && channel.isOpen()) {
+            // Not through TLS, which would send what it holds first.
+            channel.pipeline().firstContext().close();
+        }
         handOver();
         channel.flush();
     }

@@ -74,6 +74,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         headerBlock.accept(":authority", origin.authority());
         headerBlock.accept(":path", origin.resolve(request.target()));
         request.headers().forEach(headerBlock);
+        writer.flushWithin(HttpClient.UNWRITTEN_MS_MAX);
         send(call, request.body());
     }
 

@@ -49,6 +49,24 @@ class HttpClientTest {
         }
     }
 
+    @Test
+    void aRequestThatAFrozenLoopHasYetToWriteNeverLeaves() {
+        HttpClient client = fixture.client(Protocol.NEGOTIATED);
+        fixture.post(client, "/", BODY);
+        fixture.post(client, "/", BODY);
+        var late = new CompletableFuture<Response>();
+
+        var _ = fixture.clientLoop.submit(() -> {
+            client.send(new Request("POST", "/", Headers.NONE, BODY), 20_000, late::complete);
+            Thread.sleep(HttpClient.UNWRITTEN_MS_MAX + 100);
+            return true;
+        });
+
+        assertThat(late.join().status()).isZero();
+        assertThat(fixture.post(client, "/", BODY).status()).isEqualTo(200);
+        assertThat(fixture.handled).hasValue(3);
+    }
+
     /** The name is in this module's own hosts file, and nothing listens at its first address. */
     @Test
     void triesEveryAddressOfAName() {
