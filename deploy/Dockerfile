@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t tessaly-pay:0.4.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t tessaly-pay:0.5.0 .
 #
 # NOT TESTED: the image has never been built. The archive that it unpacks is tested by ReleaseIT.
 

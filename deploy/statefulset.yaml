@@ -72,7 +72,7 @@ spec:
                 matchLabels: {app: tpay}
       containers:
         - name: node
-          image: tessaly-pay:0.4.0
+          image: tessaly-pay:0.5.0
           args:
             - node
             - --name=$(POD)

@@ -9,7 +9,8 @@ import java.util.List;
 public enum FeatureLevel {
     V0_2,
     V0_3,
-    V0_4;
+    V0_4,
+    V0_5;
 
     private static final List<FeatureLevel> ALL = List.of(values());
     public static final FeatureLevel LATEST = ALL.getLast();
